@@ -55,6 +55,10 @@ Result<Lsn> check_host_witness(const DataPaths& paths, const InstanceRecord& ins
   if (record.epoch == instance.start_epoch)
     record.acknowledged_lsn = std::max(record.acknowledged_lsn, commit.lsn);
   if (commit.lsn > end_lsn) witness_paths.push_back(commit.path);
+  if (commit.newest_epoch > instance.start_epoch) {
+    if (commit.newest_epoch > record.epoch) record = {commit.newest_epoch, 0};
+    witness_paths.push_back(paths.get_commit_path());
+  }
   if (record.epoch == instance.start_epoch && record.acknowledged_lsn <= end_lsn)
     return record.acknowledged_lsn;
   const std::string reason =

@@ -172,9 +172,11 @@ Result<LogScan> recover_log(const DataPaths& paths, const Manifest& manifest, co
                             IoBackend io_backend, Lsn committed_lsn) {
   PAGEPOOL_ASSIGN(IoPipeline pipeline, IoPipeline::create(io_backend));
   PAGEPOOL_ASSIGN(LogScan log, read_log(paths, manifest, ring, pipeline));
+  // Only the commit file can show that the manifest and the segments have both gone back.
+  StoredCommit commit = read_stored_commit(paths, manifest.instance.start_epoch);
+  commit.newest_epoch = read_commit_epoch(paths);
   PAGEPOOL_ASSIGN(const Lsn acknowledged_lsn,
-                  check_host_witness(paths, manifest.instance, log.end_lsn,
-                                     read_stored_commit(paths, manifest.instance.start_epoch)));
+                  check_host_witness(paths, manifest.instance, log.end_lsn, commit));
   PAGEPOOL_ASSIGN(const Lsn end_lsn, find_torn_tail(ring, log, acknowledged_lsn));
   PAGEPOOL_TRY(discard_torn_tail(ring, end_lsn, log));
   split_uncommitted_batches(committed_lsn, {}, log);

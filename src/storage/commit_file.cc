@@ -23,20 +23,28 @@ struct EncodedCommitRecord {
   std::uint32_t format_version;
 };
 
-Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t header_tag, std::uint64_t epoch) {
+std::vector<CommitRecord> read_commit_records(const DataPaths& paths, std::uint64_t header_tag) {
   const Result<File> file = File::open_path(paths.get_commit_path(), O_RDONLY | O_DIRECT);
-  if (!file) return 0;
+  if (!file) return {};
   const AlignedBuffer slots(
       std::min(kCommitFileSizeBytes, round_down(file->get_size().value_or(0), kBlockSizeBytes)));
-  if (slots.get_bytes().empty() || !read_or_zero_blocks(*file, 0, slots.get_bytes())) return 0;
-  Lsn lsn = 0;
+  if (slots.get_bytes().empty() || !read_or_zero_blocks(*file, 0, slots.get_bytes())) return {};
+  std::vector<CommitRecord> records;
   for (std::size_t offset = 0; offset < slots.get_bytes().size(); offset += kBlockSizeBytes) {
     const auto [record, checksum, format_version] =
         load_record<EncodedCommitRecord>(slots.get_bytes().subspan(offset));
     if (checksum == compute_crc32c(get_record_bytes(record)) && format_version == kFormatVersion &&
-        record.header_tag == header_tag && record.epoch == epoch) {
-      lsn = std::max(lsn, record.durable_lsn);
+        record.header_tag == header_tag) {
+      records.push_back(record);
     }
+  }
+  return records;
+}
+
+Lsn read_commit_lsn(const DataPaths& paths, std::uint64_t header_tag, std::uint64_t epoch) {
+  Lsn lsn = 0;
+  for (const CommitRecord& record : read_commit_records(paths, header_tag)) {
+    if (record.epoch == epoch) lsn = std::max(lsn, record.durable_lsn);
   }
   return lsn;
 }
@@ -115,6 +123,15 @@ Status store_member_record(const DataPaths& paths, std::uint64_t header_tag,
   if (previous) skipped_slots.set(previous->block_index);
   PAGEPOOL_TRY(reset_commit_slots(file, record, skipped_slots, &member));
   return sync_directory(paths.log_directory);
+}
+
+std::uint64_t read_commit_epoch(const DataPaths& paths) {
+  const Result<LogIdentity> identity = read_log_identity(paths.get_log_path());
+  std::uint64_t epoch = 0;
+  if (!identity) return epoch;
+  for (const CommitRecord& record : read_commit_records(paths, identity->header_tag.value))
+    epoch = std::max(epoch, record.epoch);
+  return epoch;
 }
 
 StoredCommit read_stored_commit(const DataPaths& paths, std::uint64_t epoch,

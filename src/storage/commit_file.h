@@ -51,7 +51,11 @@ Status store_member_record(const DataPaths& paths, std::uint64_t header_tag,
 struct StoredCommit {
   Lsn lsn = 0;
   std::string path;
+  std::uint64_t newest_epoch = 0;  // Set by a caller that wants read_commit_epoch() checked.
 };
+
+// Returns the highest epoch that the commit file has for the log of `paths`, or 0.
+[[nodiscard]] std::uint64_t read_commit_epoch(const DataPaths& paths);
 
 // Returns the highest LSN that the commit file has for `epoch` of the log of `paths`, or 0. A
 // running server lowers it again before it abandons a batch. The file of a moved or linked log can

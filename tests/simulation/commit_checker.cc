@@ -65,6 +65,8 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
 
 void CommitChecker::observe_log_file(Inode& file) {
   file.is_discarded_by_any_sync = instance_.storage.verifies_log;
+  file.has_unverified_slots =
+      config_.has_feature(TestFeature::kSegments) && !instance_.storage.verifies_log;
   file.observe_submitted_write = std::bind_front(&CommitChecker::observe_log_write, this, &file);
 }
 

@@ -82,7 +82,7 @@ void Inode::settle_sectors(double keep_probability) {
   durable_sectors_.clear();
 }
 
-std::int64_t Inode::sync_data(bool is_reported_to_wal_writer) {
+std::int64_t Inode::sync_data(const Process& process, bool is_reported_to_wal_writer) {
   const bool has_failed = rejects_syncs || draw_io_failure();
   if (write_cache) {
     std::erase_if(write_cache->unsynced_inodes, [&](const std::weak_ptr<Inode>& reference) {
@@ -95,7 +95,7 @@ std::int64_t Inode::sync_data(bool is_reported_to_wal_writer) {
     if (has_failed) write_cache->observe_failure(is_reported_to_wal_writer);
   }
   if (has_failed) {
-    settle_sectors(0.5);
+    if (!has_unverified_slots || process.name == "wal_writer") settle_sectors(0.5);
     return -EIO;
   }
   durable_sectors_.clear();

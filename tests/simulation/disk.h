@@ -46,7 +46,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
   // These return a byte count or a negated errno value, and may inject a failure.
   std::int64_t read_bytes(std::uint64_t offset_bytes, std::span<std::byte> buffer) const;
   std::int64_t write_bytes(std::uint64_t offset_bytes, std::span<const std::byte> buffer);
-  std::int64_t sync_data(bool is_reported_to_wal_writer = false);
+  std::int64_t sync_data(const Process& process, bool is_reported_to_wal_writer = false);
 
   void lose_power();
 
@@ -58,6 +58,9 @@ class Inode : public std::enable_shared_from_this<Inode> {
   std::shared_ptr<WriteCache> write_cache;  // Null if a sync covers only its own file.
   // By a failed sync of another file of `write_cache`. Only the commit path tolerates that.
   bool is_discarded_by_any_sync = false;
+  // Slots share their file with the checkpointer. --wal-verification off accepts that a failed sync
+  // of another process loses a write, so such a sync discards nothing of this file.
+  bool has_unverified_slots = false;
 
  private:
   void settle_sectors(double keep_probability);

@@ -5,6 +5,7 @@ Usage: run_mutants.py [SEED_COUNT [NAME]...]
 
 import os
 import re
+import runpy
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,7 @@ import tempfile
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
+MAP_MUTANTS = runpy.run_path(ROOT_DIRECTORY / "tests/unit/store/run_map_mutants.py")["MAP_MUTANTS"]
 
 # name: (file under src/, original text, replacement)
 MUTANTS = {
@@ -715,6 +717,103 @@ MUTANTS = {
         "if (!is_log_complete()) {",
         "if (false) {",
     ),
+    # The rules of spec/store_map.pml.
+    "store_without_unloaded_entry": (
+        "access/page_reader.cc",
+        "if (is_loaded) return PageVersion{};",
+        "return PageVersion{};",
+    ),
+    "store_condition_without_leaf": (
+        "wal/batch_builder.cc",
+        "if (awaits_versions(channel, request)) {",
+        "if (false) {",
+    ),
+    "store_without_load_before_miss": (
+        "pool/segment_locator.cc",
+        "!leaves.is_leaf_loaded(get_map_key(key))",
+        "false",
+    ),
+    "store_without_second_lookup": (
+        "pool/segment_locator.cc",
+        "if (find_location(key, lsn) != location) continue;",
+        "",
+    ),
+    "store_without_generation_check": (
+        "pool/segment_locator.h",
+        "load_generation(location.segment) != location.generation",
+        "load_generation(location.segment) != location.generation && false",
+    ),
+    "store_without_version_check": (
+        "access/page_fetcher.cc",
+        "if (!is_current(fetch) || check_page_key(shared_, fetch.key) != ErrorCode::kOk ||",
+        "if (",
+    ),
+    "store_without_location_before_tail": (
+        "store/store_committer.cc",
+        "  remaining_pages_ = record_.pages;",
+        "context_.shared.header->log.tail_lsn.store(root_.tail_lsn);"
+        "remaining_pages_ = record_.pages;",
+    ),
+    "store_without_location_before_generation": (
+        "store/store_committer.cc",
+        "if (entry.state == SegmentState::kFree) store.raise_generation(entry.segment);",
+        "if (entry.state == SegmentState::kData) store.raise_generation(entry.segment);",
+    ),
+    "store_without_location_until_sealed": (
+        "volumes/volume_manager.cc",
+        "  const PageTable page_table(shared_);",
+        "const PageTable page_table(shared_); if (operation_.record.page_count < kPagesPerLeaf) {"
+        "auto& leaf = shared_.volumes[get_volume_index(id)].first_location_leaf;"
+        "for (auto index = operation_.record.page_count; leaf.load() && index < 512; ++index)"
+        "shared_.location_nodes[leaf.load()].locations[index].store({}); }",
+    ),
+    "store_without_sealed_truncation_in_memory": (
+        "store/store_committer.cc",
+        "raises_tail ? record_.truncations.size() : 0",
+        "raises_tail ? 0 : 0",
+    ),
+    "store_without_truncation_before_sealing": (
+        "store/sealer.cc",
+        "unapplied_lsn != 0 ? std::min",
+        "false ? std::min",
+    ),
+    "store_without_journaled_truncation": (
+        "store/slot_changes.cc",
+        "changes.truncations.put_entry({volume_index, change.retained_count});",
+        "",
+    ),
+    "store_without_sealed_victim": (
+        "store/cleaner.cc",
+        "  if (!pass.copier) return;",
+        "commit.changes.segments.put_entry(context_.segments.make_entry("
+        "context_.map.get_tables().slots.get_entries().front().segment, SegmentState::kFree));"
+        "if (!pass.copier) return;",
+    ),
+    "store_without_load_before_cleaning": (
+        "store/victim_reader.cc",
+        "if (!leaves.is_leaf_loaded(record.get_key())) {",
+        "if (false) {",
+    ),
+    "store_without_move_validation": (
+        "store/cleaner.cc",
+        "if (locations.load_location(move.entry.get_key()) == move.entry.get_location()) {",
+        "if (true) {",
+    ),
+    "store_without_commit_completion": (
+        "store/store_committer.cc",
+        "if (!records.empty() && records.back().sequence == root_.sequence)",
+        "if (false)",
+    ),
+    "store_without_covered_sequence": MAP_MUTANTS["COVERED_SEQUENCE"],
+    "store_without_directory_recheck": MAP_MUTANTS["DIRECTORY_RECHECK"],
+    "store_without_journal_in_load": MAP_MUTANTS["JOURNAL_IN_LOAD"],
+    "store_without_truncations_in_load": MAP_MUTANTS["TRUNCATIONS_IN_LOAD"],
+    "store_without_compare_and_swap_in_load": MAP_MUTANTS["COMPARE_AND_SWAP_IN_LOAD"],
+    "store_start_ignores_logged_truncation": (
+        "recovery/store_start.cc",
+        "record->count_retained_pages());",
+        "UINT32_MAX);",
+    ),
 }
 
 
@@ -739,6 +838,8 @@ def run_mutant(directory, name, seed_count):
     options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}
     if has_majority_commits:
         options["env"] = os.environ | {"PAGEPOOL_TEST_FEATURES": "majority"}
+    elif name.startswith("store_"):
+        options["env"] = os.environ | {"PAGEPOOL_TEST_FEATURES": "segments"}
     with subprocess.Popen(command, **options, process_group=0) as simulation:
         lines = []
         for line in simulation.stderr:

@@ -128,6 +128,12 @@ class Scenario {
         !workload_.history.allows_io_errors && servers_.empty() && scheduler_.draw_boolean(0.3);
     const bool can_restart = !workload_.history.allows_io_errors && !has_delay_bound_;
     restart_probability_ = can_restart ? scheduler_.draw_element({0.0, 0.03}) : 0;
+    if (config_.has_feature(TestFeature::kSegments) && !has_delay_bound_) {
+      // Only after a restart do the clients meet unloaded leaves.
+      if (can_restart) restart_probability_ = scheduler_.draw_element({0.0, 0.03, 0.03});
+      scheduler_.fault_rates.slow_store_read_probability =
+          scheduler_.draw_element({0.0, 0.03, 0.2});
+    }
     if (!has_delay_bound_) return;
     FaultRates& rates = scheduler_.fault_rates;
     rates.pause_weight = rates.core_dump_probability = rates.slow_io_probability = 0;

@@ -110,6 +110,8 @@ struct FaultRates {
   double core_dump_probability = 0;  // Of each kill.
   double slow_io_probability = 0;
   double slow_commit_probability = 0;  // Of each step of the wal_writer's asynchronous requests.
+  // Of each read of the store. Leaves then stay unloaded, and misses outlast the reuse of segments.
+  double slow_store_read_probability = 0;
   double io_failure_probability = 0;
   bool fails_reads = true;
   double misplaced_read_probability = 0;

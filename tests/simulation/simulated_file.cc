@@ -92,7 +92,8 @@ Status File::write_at(std::uint64_t offset_bytes, std::span<const std::byte> buf
 Status File::sync_data() const {
   get_scheduler().reach_preemption_point(__builtin_return_address(0));
   Inode& inode = *get_kernel_object<OpenFile>(get_descriptor())->inode;
-  if (run_blocking_io(*this, [&] { return inode.sync_data(); }) < 0) {
+  const simulation::Process& process = get_scheduler().get_current_process();
+  if (run_blocking_io(*this, [&] { return inode.sync_data(process); }) < 0) {
     return make_system_error(EIO, "cannot sync '{}'", path_);
   }
   if (inode.is_directory) get_disk().sync_directory(path_);

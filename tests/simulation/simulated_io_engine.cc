@@ -51,10 +51,15 @@ struct InFlightRequest {
   }
 
   // The steps of a commit cycle overlap only if one of them takes about 50 ms.
-  [[nodiscard]] Duration draw_commit_delay() const {
+  [[nodiscard]] Duration draw_added_delay() const {
     Scheduler& scheduler = get_scheduler();
-    const bool is_slow = process->name == "wal_writer" &&
-                         scheduler.draw_boolean(scheduler.fault_rates.slow_commit_probability);
+    const FaultRates& rates = scheduler.fault_rates;
+    const bool is_slow = process->name == "wal_writer"
+                             ? scheduler.draw_boolean(rates.slow_commit_probability)
+                             : rates.slow_store_read_probability != 0 &&
+                                   request.operation == IoOperation::kRead &&
+                                   is_store_path(file->path) &&
+                                   scheduler.draw_boolean(rates.slow_store_read_probability);
     return is_slow ? scheduler.draw_duration(20ms, 200ms) : Duration::zero();
   }
 
@@ -71,7 +76,7 @@ struct InFlightRequest {
   void sync_data() {
     const bool is_reported =
         process->name == "wal_writer" && !process->is_killed && queue->sync_failures.size() == 1;
-    if (result < 0 || file->inode->sync_data(is_reported) == 0) return;
+    if (result < 0 || file->inode->sync_data(*process, is_reported) == 0) return;
     result = -EIO;
     queue->sync_failures[request.tag] = true;
   }
@@ -106,7 +111,9 @@ void check_concurrent_writes(const std::shared_ptr<InFlightRequest>& write) {
         std::min(lower.buffer.size() - distance_bytes, upper.buffer.size());
     SIMULATION_REQUIRE(
         std::memcmp(&lower.buffer[distance_bytes], upper.buffer.data(), size_bytes) == 0,
-        "two writes in flight differ at offset {} of '{}'", upper.offset_bytes, write->file->path);
+        "writes in flight of {} {} and {} {} differ at offset {} of '{}'", other.process->name,
+        other.process->pid, write->process->name, write->process->pid, upper.offset_bytes,
+        write->file->path);
   }
   pending_writes.push_back(write);
 }
@@ -211,12 +218,12 @@ class SimulatedIoEngine final : public IoEngine {
     get_scheduler().schedule_event(latency, [in_flight] {
       in_flight->transfer_data();
       get_scheduler().schedule_event(
-          draw_io_latency() + in_flight->draw_commit_delay(), [in_flight] {
+          draw_io_latency() + in_flight->draw_added_delay(), [in_flight] {
             const IoOperation operation = in_flight->request.operation;
             if (operation == IoOperation::kRead || operation == IoOperation::kWrite)
               return in_flight->complete_request();
             in_flight->sync_data();
-            get_scheduler().schedule_event(draw_io_latency() + in_flight->draw_commit_delay(),
+            get_scheduler().schedule_event(draw_io_latency() + in_flight->draw_added_delay(),
                                            [in_flight] { in_flight->complete_request(); });
           });
     });

@@ -196,6 +196,17 @@ std::string describe_state(const SharedState& shared) {
                   format_resize_status(shared), log.tail_lsn.load(), log.published_lsn.load(),
                   log.oldest_in_flight_lsn.load(), log.published_batch_count.load(),
                   log.recorded_batch_count.load());
+  if (const StoreState& store = shared.header->store; store.applied_sequence.load() != 0) {
+    text += fmt::format(
+        "sequence={}/{} assigned_end_lsn={} control_end_lsn={} page_end_lsn={} free_bytes={} "
+        "size_bytes={} replacements={}/{} write_errno={} checkpoint_errno={}\n",
+        store.applied_sequence.load(), store.recorded_root.load().sequence,
+        store.assigned_end_lsn.load(), store.space.control_end_lsn.load(),
+        store.space.page_end_lsn.load(), store.space.free_bytes.load(),
+        store.space.size_bytes.load(), store.replacement.completed_number.load(),
+        store.replacement.requested_number.load(), log.write_errno.load(),
+        log.checkpoint_errno.load());
+  }
   for (const Process& process : get_scheduler().get_processes()) {
     if (!process.has_exited()) text += fmt::format("process {}: {}\n", process.pid, process.name);
   }
