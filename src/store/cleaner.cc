@@ -17,11 +17,12 @@ constexpr Duration kMaxPostponement = std::chrono::minutes(10);
 }  // namespace
 
 Cleaner::Cleaner(const StoreContext& context, StoreCommitter& committer,
-                 const SlotAssigner& assigner, const SpacePolicy& policy)
+                 const SlotAssigner& assigner, const SpacePolicy& policy, LeafRepairer& repairer)
     : context_(context),
       committer_(committer),
       assigner_(assigner),
       policy_(policy),
+      repairer_(repairer),
       limit_(context.shared.header->pacing, WorkKind::kSweep) {}
 
 Duration Cleaner::run_step(std::uint64_t surplus_count, bool are_all_leaves_loaded) {
@@ -114,7 +115,7 @@ void Cleaner::start_pass(std::uint64_t surplus_count) {
   }
   Pass& pass = passes_.emplace_back(Pass{Phase::kSelect, max_output_count, std::move(victims)});
   for (const SegmentNumber segment : pass.victims)
-    pass.readers.emplace_back(context_, limit_, segment);
+    pass.readers.emplace_back(context_, repairer_, limit_, segment);
 }
 
 Duration Cleaner::advance_pass(Pass& pass, bool are_all_leaves_loaded) {
@@ -253,10 +254,11 @@ void Cleaner::form_commit(const Pass& pass, Commit& commit) {
   std::vector<SegmentEntry> outputs = pass.copier->get_segment_entries();
   const LocationTable locations(context_.shared);
   for (const RecordMove& move : pass.copier->get_moves()) {
-    if (!move.is_journaled || move.state != RecordMove::State::kCopied) continue;
+    if (move.state != RecordMove::State::kCopied) continue;
+    // A LeafRepairer can also have given the location to a page that was damaged.
     if (locations.load_location(move.entry.get_key()) == move.entry.get_location()) {
       commit.changes.pages.push_back(move.get_new_entry());
-    } else {
+    } else if (move.is_journaled) {
       outputs[move.output_index].live_bytes -= get_move_cost_bytes(geometry, move);
     }
   }

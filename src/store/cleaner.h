@@ -18,7 +18,7 @@ namespace pagepool {
 class Cleaner {
  public:
   Cleaner(const StoreContext& context, StoreCommitter& committer, const SlotAssigner& assigner,
-          const SpacePolicy& policy);
+          const SpacePolicy& policy, LeafRepairer& repairer);
 
   // As Service::run_step(). `surplus_count` more segments than the headroom needs are to be freed.
   Duration run_step(std::uint64_t surplus_count, bool are_all_leaves_loaded);
@@ -60,6 +60,7 @@ class Cleaner {
   StoreCommitter& committer_;
   const SlotAssigner& assigner_;
   const SpacePolicy& policy_;
+  LeafRepairer& repairer_;
   TransferLimit limit_;
   std::list<Pass> passes_;
   std::map<SegmentNumber, Postponement> postponed_victims_;

@@ -25,7 +25,10 @@ MapLoader::MapLoader(const StoreContext& context)
       reader_(context.io.get_files(), context.io.get_queue()) {}
 
 Duration MapLoader::run_step() {
-  if (is_finished_) return Duration::max();
+  return std::min(repairer_.run_step(), is_finished_ ? Duration::max() : load_leaves());
+}
+
+Duration MapLoader::load_leaves() {
   if (const Duration delay = context_.failures.get_retry_delay(StoreJob::kLoading);
       delay != Duration::zero())
     return delay;
@@ -127,6 +130,8 @@ Result<MapKey> MapLoader::install_batch(LeafBatch& batch) {
     log_error("{}; reads of their pages fail unless those were loaded or written recently",
               batch.describe_damage());
   }
+
+  for (const MapKey key : batch.get_damaged_keys()) repairer_.add_leaf(key);
 
   MapKey key = batch.get_first_key();
   for (std::size_t count = 0; key < batch.get_end_key() && count < kMaxInstalledLeafCount;

@@ -5,6 +5,7 @@
 
 #include "pool/leaf_installer.h"
 #include "storage/map/leaf_scan.h"
+#include "store/leaf_repairer.h"
 #include "store/store_context.h"
 
 namespace pagepool {
@@ -21,8 +22,10 @@ class MapLoader {
 
   // Whether all leaves are loaded.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] LeafRepairer& get_repairer() { return repairer_; }
 
  private:
+  Duration load_leaves();
   // These three return whether they can continue without waiting.
   bool extend_filters();
   Result<bool> advance_requests();
@@ -37,6 +40,7 @@ class MapLoader {
   const StoreContext& context_;
   LeafInstaller installer_;
   StoreReader reader_;
+  LeafRepairer repairer_{context_, reader_};
   bool is_finished_ = false;
 
   std::optional<LeafScan> scan_;

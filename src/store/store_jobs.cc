@@ -33,9 +33,9 @@ StoreJobs::StoreJobs(Participant& participant, Waker& waker, const DataPaths& pa
       replacer_(context_, committer_, assigner_),
       sizer_(context_, committer_, assigner_, policy_, settings_, contents),
       sealer_(context_, committer_, assigner_, policy_),
-      cleaner_(context_, committer_, assigner_, policy_),
-      live_counter_(context_, committer_),
       loader_(context_),
+      cleaner_(context_, committer_, assigner_, policy_, loader_.get_repairer()),
+      live_counter_(context_, committer_),
       write_back_(context_, committer_) {
   segments_.apply_entries(map_.get_tables().segments.get_entries());
 }

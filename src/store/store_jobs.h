@@ -42,9 +42,9 @@ class StoreJobs {
   SlotReplacer replacer_;
   StoreSizer sizer_;
   Sealer sealer_;
+  MapLoader loader_;
   Cleaner cleaner_;
   LiveCounter live_counter_;
-  MapLoader loader_;
   MapWriteBack write_back_;
   TimePoint check_time_;
   TimePoint busy_time_;  // When the sealer or the cleaner last had buffers.

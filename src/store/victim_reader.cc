@@ -11,8 +11,10 @@
 
 namespace pagepool {
 
-VictimReader::VictimReader(const StoreContext& context, TransferLimit& limit, SegmentNumber segment)
+VictimReader::VictimReader(const StoreContext& context, LeafRepairer& repairer,
+                           TransferLimit& limit, SegmentNumber segment)
     : context_(context),
+      repairer_(repairer),
       limit_(limit),
       entry_(context.segments.get_entries()[segment]),
       phase_(entry_.summary_checksum != 0 ? Phase::kSummary : Phase::kScan) {}
@@ -72,6 +74,7 @@ bool VictimReader::select_live_records() {
     } else if (location.is_none() &&
                check_page_key(context_.shared, record.get_page_key()) == ErrorCode::kOk &&
                PageTable(context_.shared).load_lsn(record.get_page_key()) == kDamagedLsn) {
+      if (!repairer_.confirm_leaf(get_leaf_key(record.get_key()))) return false;
       add_move({record, /*is_journaled=*/false});
     }
     return true;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/leaf_repairer.h"
 #include "store/record_copier.h"
 
 namespace pagepool {
@@ -11,7 +12,8 @@ namespace pagepool {
 // Finds the records that must leave a data segment before it is freed. None can join them later.
 class VictimReader {
  public:
-  VictimReader(const StoreContext& context, TransferLimit& limit, SegmentNumber segment);
+  VictimReader(const StoreContext& context, LeafRepairer& repairer, TransferLimit& limit,
+               SegmentNumber segment);
 
   // Returns how long it can wait unless a transfer ends.
   Duration run_step(bool are_all_leaves_loaded);
@@ -34,6 +36,7 @@ class VictimReader {
   void add_move(const RecordMove& move);
 
   const StoreContext& context_;
+  LeafRepairer& repairer_;
   TransferLimit& limit_;
   SegmentEntry entry_;
   Phase phase_;

@@ -123,6 +123,37 @@ TEST_F(MapLoaderTest, UnreadableBlockDamagesOnlyItsLeaf) {
   expect_loaded_pages();
 }
 
+TEST_F(MapLoaderTest, LeafThatBecomesReadableIsRepairedExceptForNewerPages) {
+  choose_fault_ = [address = find_leaf_address(1024)](const IoRequest& request) {
+    return is_read_of(request, address) ? IoFault::kError : IoFault::kNone;
+  };
+  load_all_leaves();
+  ASSERT_EQ(load_page_state(1024).version.lsn, kDamagedLsn);
+  write_page(1025);
+  commit_changes();
+  write_page(1024);
+  remove_faults();
+  store_->is_loader_running = true;
+  store_->run_until([&] { return load_page_state(1026).version.lsn != kDamagedLsn; });
+  commit_changes();
+  EXPECT_TRUE(are_pages_expected(list_loaded_pages()));
+}
+
+TEST_F(MapLoaderTest, SuccessorConfirmsDamageOnlyAfterAnotherRead) {
+  const StoreAddress address = find_leaf_address(0);
+  flip_bit(get_store_path(), address);
+  load_all_leaves();
+  store_->is_loader_running = true;
+  for (const bool is_damaged : {true, false}) {
+    if (!is_damaged) flip_bit(get_store_path(), address);
+    store_->replace_checkpointer();
+    LeafRepairer& repairer = store_->get_checkpointer().loader.get_repairer();
+    EXPECT_FALSE(repairer.confirm_leaf(0));
+    store_->run_until([&] { return repairer.confirm_leaf(0); });
+    EXPECT_EQ(load_page_state(0), is_damaged ? PageState{{kDamagedLsn}} : expected_pages_.at(0));
+  }
+}
+
 TEST_F(MapLoaderTest, FailureOfTheWholeDiskIsReportedAndIsNoDamage) {
   for (const int intact_read_count : {0, 1}) {
     restart_server();
