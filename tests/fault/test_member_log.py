@@ -177,7 +177,9 @@ def test_older_disk_votes_by_its_witness(group, tmp_path):
     primary, (restored, lagging) = wait_until_log_is_idle(group)
     lagging.stop()
     restored.stop()
-    shutil.copytree(restored.data_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(
+        restored.data_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock")
+    )
     restored.start()
     group.wait_until_in_sync()
     write_pages(primary.connect(), PAGE_NUMBERS, 2)
