@@ -101,7 +101,7 @@ Status log_initial_volumes(const OpenInstance& instance, const Manifest& manifes
 Status commit_root_again(const DataPaths& paths, StoredMap& map) {
   StoreRoot root = map.get_root();
   ++root.sequence;
-  PAGEPOOL_FAILPOINT("recovery.before_root_commit");
+  PAGEPOOL_FAILPOINT("store_start.before_root_commit");
   PAGEPOOL_TRY(
       run_with_reserve(paths, [&] { return verify_root(paths.get_manifest_path(), root); }));
   map.apply_root(root);

@@ -53,7 +53,14 @@ std::optional<Status> StoreVolumeSpace::allocate_space(bool /*is_preallocated*/)
 void StoreVolumeSpace::add_record(Lsn lsn) {
   UnsealedVolumeRecords records(shared_);
   records.add_record(operation_.record, lsn);
-  if (records.count_records() == records.get_capacity() / 2) request_seal();
+  // Removed pages become garbage only once their truncation is sealed.
+  const VolumeRecord& record = operation_.record;
+  const InstanceConfig& config = shared_.get_config();
+  const std::uint64_t removed_count = record.old_page_count - record.count_retained_pages();
+  if (removed_count * config.get_blocks_per_page() >= config.geometry.slot_block_count ||
+      records.count_records() == records.get_capacity() / 2) {
+    request_seal();
+  }
 }
 
 // The segments return in the background, once the cleaner has freed them.

@@ -44,7 +44,8 @@ SALVAGE_NAMES = select_names("salvage.*")  # tests/e2e/test_lost_disk.py tests t
 EXPORT_NAMES = select_names("export.*")  # tests/e2e/test_adoption_safety.py tests these.
 RESTART_NAMES = select_names("restart.*")  # test_restart_faults.py tests these.
 TAKEOVER_NAMES = select_names("takeover.*")  # test_takeover_faults.py tests these.
-STORE_NAMES = select_names("store.*")  # test_store_commits.py tests these.
+# test_store_commits.py and test_store_start.py test these.
+STORE_NAMES = select_names("store.*", "write_back.*", "loader.*", "store_start.*")
 MEMBER_NAMES = select_names("member.*")  # test_member_log.py tests these.
 SPARE_NAMES = select_names("spare.*")
 BUSY_INSTANCE_NAMES = sorted(

@@ -30,7 +30,7 @@ REPLACEMENT_NAMES = [
 COMMIT_NAMES = [
     name
     for name in discover_failpoint_names()
-    if name.startswith("store.") and name not in SIZER_NAMES + REPLACEMENT_NAMES
+    if name.startswith(("store.", "write_back.")) and name not in SIZER_NAMES + REPLACEMENT_NAMES
 ]
 
 
