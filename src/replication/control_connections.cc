@@ -32,7 +32,7 @@ std::optional<ControlMessage> ControlConnections::receive_message() {
 }
 
 void ControlConnections::add_incoming(const MemberAddress& sender, PeerConnection connection) {
-  incoming_.insert_or_assign(sender, std::move(connection));
+  incoming_.insert_or_assign(sender, Incoming{std::move(connection)});
 }
 
 void ControlConnections::run_step() {
@@ -67,8 +67,8 @@ Status ControlConnections::advance_outgoing(Outgoing& link) {
   return make_error(ErrorCode::kTimeout, "no answer within {}", format_duration(kReceiptTimeout));
 }
 
-Status ControlConnections::advance_incoming(const MemberAddress& sender,
-                                            PeerConnection& connection) {
+Status ControlConnections::advance_incoming(const MemberAddress& sender, Incoming& link) {
+  PeerConnection& connection = link.connection;
   const std::size_t old_count = messages_.size();
   PAGEPOOL_TRY(context_.dispatch_messages(connection, [&](PeerMessage message) -> Result<bool> {
     const std::string_view text(reinterpret_cast<const char*>(message.payload.data()),
@@ -83,8 +83,14 @@ Status ControlConnections::advance_incoming(const MemberAddress& sender,
     }
     return true;
   }));
-  if (messages_.size() != old_count && connection.count_unsent_bytes() == 0)
+  link.needs_receipt |= messages_.size() != old_count;
+  if (link.needs_receipt && context_.now >= link.min_receipt_time &&
+      connection.count_unsent_bytes() == 0) {
     connection.queue_message(encode_message(PeerMessageType::kControlReceipt));
+    link.needs_receipt = false;
+    if (context_.log.has_majority_commits())
+      link.min_receipt_time = context_.now + kReceiptTimeout / 2;
+  }
   return connection.flush_output();
 }
 

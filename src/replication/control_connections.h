@@ -26,12 +26,18 @@ class ControlConnections final : public ControlLink {
     std::string last_error;
   };
 
+  struct Incoming {
+    PeerConnection connection;
+    bool needs_receipt = false;
+    TimePoint min_receipt_time{};
+  };
+
   Status advance_outgoing(Outgoing& link);
-  Status advance_incoming(const MemberAddress& sender, PeerConnection& connection);
+  Status advance_incoming(const MemberAddress& sender, Incoming& link);
 
   StreamContext& context_;
   std::map<MemberAddress, Outgoing> outgoing_;
-  std::map<MemberAddress, PeerConnection> incoming_;
+  std::map<MemberAddress, Incoming> incoming_;
   std::deque<ControlMessage> messages_;
 };
 

@@ -34,6 +34,9 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
     const StoredMemberState& stored = log_.get_stored_state();
     const LogEnd& confirmed = stored.record.confirmed;
     const bool is_copying = log_.get_history().is_copying != 0;
+    // Without its terms, a primary could not tell which batches of the others it lacks.
+    const bool has_terms =
+        log_.get_history().terms.find_term(stored.log_rank.end_lsn).term == stored.log_rank.term;
     const auto make_ballot = [](const VoterState& voter) {
       return consensus::Ballot{voter.directory_id, voter.term, voter.voted_id};
     };
@@ -50,7 +53,7 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
             .committed_lsn = member_.committed_lsn.load(),
             .published_lsn = log_.get_end_lsn(),
             .is_copying = is_copying,
-            .is_complete = !is_copying && stored.log_rank == confirmed.get_rank(),
+            .is_complete = !is_copying && has_terms && stored.log_rank == confirmed.get_rank(),
             .is_settled = is_settled,
             .has_failed = log_.has_failed(),
             .is_stuck = log_.is_stuck(context_.now) || stall_detector_.is_stalled(context_.now),
@@ -73,6 +76,10 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
     if (changes_role) change_role();
     if (primary_) primary_->apply_orders();
     context_.limit_sleep(Duration::zero());
+  }
+
+  void learn_commit(Lsn lsn) override {
+    if (standby_) standby_->learn_commit(lsn);
   }
 
   [[nodiscard]] std::string get_copy_obstacle() const override {
@@ -114,6 +121,7 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
   }
 
   void start_consensus() {
+    log_.rebuild_lost_history();
     const InstanceConfig& config = shared_.get_config();
     const BootTime now = get_boot_time();
     const consensus::ConsensusOptions options{

@@ -30,6 +30,18 @@ void MemberLog::load_stored_state() const {
   }
 }
 
+// If the uncommitted tail has another term, its start is unknown, and the member stays incomplete.
+void MemberLog::rebuild_lost_history() {
+  const LoggedGroupRecord& group = stored_.record.committed.group;
+  if (history_->is_copying != 0 || history_->terms.terms.back().term != 0 || group.term == 0 ||
+      group.term != stored_.log_rank.term || is_history_pending()) {
+    return;
+  }
+  TermHistory history = *history_;
+  history.terms.append_term({.term = group.term, .lsn = group.lsn});
+  begin_store(history);
+}
+
 void MemberLog::commit_log(Lsn lsn) {
   lsn = std::min(lsn, get_confirmed_lsn());
   if (lsn <= member_.committed_lsn.load()) return;
@@ -180,7 +192,9 @@ bool supersedes_term(const TermList& terms, const TermStart& served) {
   Term previous_term = terms.terms.front().term;
   for (const TermStart& start : terms.terms) {
     const bool is_forced = start.term >= previous_term + kMinForcedIncrement;
-    if (start == served || (is_forced && start.term > served.term)) return true;
+    const bool is_rebuilt = start.term != 0 && start.primary_id == 0;
+    if (start.is_same_term(served) || ((is_forced || is_rebuilt) && start.term > served.term))
+      return true;
     previous_term = start.term;
   }
   return false;
@@ -189,7 +203,7 @@ bool supersedes_term(const TermList& terms, const TermStart& served) {
 bool is_log_prefix(const MemberPosition& position, const MemberPosition& other) {
   const TermStart start = position.history.terms.find_term(position.end_lsn);
   return start.term != 0 && position.end_lsn <= other.end_lsn &&
-         other.history.terms.find_term(position.end_lsn) == start;
+         other.history.terms.find_term(position.end_lsn).is_same_term(start);
 }
 
 // They can only part where a term starts.

@@ -44,6 +44,8 @@ class MemberLog {
   [[nodiscard]] bool has_majority_commits() const { return has_majority_commits_; }
   // With majority commits. It is as of the last run_step() or is_settled().
   [[nodiscard]] const StoredMemberState& get_stored_state() const { return stored_; }
+  // With majority commits, after the loss of the file `terms`. Requires has_history().
+  void rebuild_lost_history();
   // With majority commits. Raises the committed LSN to `lsn`, as far as the log is confirmed.
   void commit_log(Lsn lsn);
 

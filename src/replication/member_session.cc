@@ -89,19 +89,36 @@ Status MemberSession::handle_stream_message(PeerMessage message) {
   }
 }
 
+// Returns true once the member has no uncommitted batch that the local log may lack.
+bool MemberSession::match_tail(const MemberPosition& own) {
+  const Lsn end_lsn = position_->end_lsn;
+  TermList& terms = position_->history.terms;
+  // It has lost its file `terms`. Two logs with the same term at one LSN are equal below it.
+  if (position_->history.is_copying == 0 && terms.find_term(end_lsn).term == 0 &&
+      end_lsn <= own.end_lsn && own.history.terms.find_term(end_lsn).term == standing_.last_term) {
+    terms = own.history.terms;
+  }
+  const Lsn common_lsn = find_common_lsn(*position_, own);
+  const Lsn lsn = std::max(common_lsn, standing_.committed_lsn);
+  if (lsn >= end_lsn) return true;
+  // If it is unknown where the logs part, the member's copy of a committed batch may be discarded.
+  // So a majority without it must have the whole log first.
+  if (common_lsn != 0 ||
+      context_.shared.header->member.committed_lsn.load() > own.history.terms.terms.back().lsn) {
+    connection_.queue_message(PeerMessageType::kTruncate, lsn);
+    position_.reset();
+  }
+  return false;
+}
+
 Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) {
   const SharedState& shared = context_.shared;
   const TermHistory& history = context_.log.get_history();
   const Lsn end_lsn = position_->end_lsn;
   const MemberPosition own{recent.get_head_lsn(), history};
-  const bool is_prefix = is_log_prefix(*position_, own);
   const bool has_majority_commits = context_.log.has_majority_commits();
-  if (const Lsn lsn = std::max(find_common_lsn(*position_, own), standing_.committed_lsn);
-      has_majority_commits && lsn < end_lsn) {
-    connection_.queue_message(PeerMessageType::kTruncate, lsn);
-    position_.reset();
-    return {};
-  }
+  if (has_majority_commits && !match_tail(own)) return {};
+  const bool is_prefix = is_log_prefix(*position_, own);
   if (position_->history.is_copying == 0)
     shared_history_ = {position_->history.instance_id, end_lsn, find_common_lsn(*position_, own)};
   if (shared_history_ && shared_history_->instance_id == position_->history.instance_id &&

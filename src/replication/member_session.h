@@ -53,6 +53,7 @@ class MemberSession {
  private:
   Result<bool> handle_message(PeerMessage message);
   Status handle_stream_message(PeerMessage message);
+  [[nodiscard]] bool match_tail(const MemberPosition& own);
   Status queue_order(const RecentBatches& recent, bool is_awaited);
   // Returns the newest group record below `lsn`, or nothing while that is unknown.
   [[nodiscard]] std::optional<LoggedGroupRecord> find_group_record(Lsn lsn) const;

@@ -82,6 +82,7 @@ struct PositionDetails {
 struct MemberStanding {
   DirectoryId directory_id{};
   Lsn committed_lsn = 0;
+  std::uint64_t last_term = 0;  // Of its last batch, by the commit record.
 };
 
 struct ResetOrder {

@@ -52,7 +52,8 @@ void StandbySession::queue_position() {
         count_volume_pages(context_.shared) - (local ? local->page_count : 0) + failed->page_count;
   }
   const MemberStanding standing{context_.log.get_stored_state().record.voter.directory_id,
-                                context_.shared.header->member.committed_lsn.load()};
+                                context_.shared.header->member.committed_lsn.load(),
+                                context_.log.get_stored_state().log_rank.term};
   std::vector<std::byte> bytes;
   std::ranges::copy(get_record_bytes(details), std::back_inserter(bytes));
   if (context_.log.has_majority_commits())
@@ -143,6 +144,10 @@ Status StandbySession::advance_stream() {
       connection_, std::bind_front(&StandbySession::handle_stream_message, this)));
   if (context_.log.has_majority_commits()) context_.log.commit_log(committed_lsn_);
   if (copy_) return advance_copy();
+  if (Atomic<Term>& term = context_.shared.header->stream.synchronized_term;
+      context_.log.has_majority_commits() && term.load() != term_) {
+    term.store(term_);  // The warm-up may begin.
+  }
   warmer_.run_step(connection_);
   if (!context_.log.has_majority_commits() || !applier_->is_changing_volume())
     preallocation_.run_step(connection_);
@@ -200,7 +205,7 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
     }
     case PeerMessageType::kCommit: {
       PAGEPOOL_ASSIGN(const Lsn lsn, take_fixed_part<Lsn>(message));
-      committed_lsn_ = std::max(committed_lsn_, lsn);
+      learn_commit(lsn);
       return true;
     }
     case PeerMessageType::kPreallocationRequest:
@@ -215,7 +220,7 @@ Result<bool> StandbySession::handle_stream_message(PeerMessage message) {
 // The primary had the space for the batch with what it had committed. A submitted batch must not
 // need a later commit, because the next session could not begin while it waits.
 bool StandbySession::prepare_log_space(const BatchHeader& header) {
-  committed_lsn_ = std::max(committed_lsn_, header.committed_lsn);
+  learn_commit(header.committed_lsn);
   context_.log.commit_log(committed_lsn_);
   const Lsn local_lsn = context_.shared.header->member.committed_lsn.load();
   return local_lsn >= header.committed_lsn ||

@@ -21,6 +21,8 @@ class StandbySession {
       : context_(context), term_(term), connection_(std::move(connection)) {}
 
   Status run_step();
+  // With majority commits. It applies once the local log is known to be a prefix of the primary's.
+  void learn_commit(Lsn lsn) { committed_lsn_ = std::max(committed_lsn_, lsn); }
 
  private:
   enum class Stage : std::uint8_t { kSettling, kAwaitingOrder, kPreparing, kStreaming };

@@ -31,6 +31,7 @@ void TermStream::receive_confirmations() {
   recent_->release_batches(recent_->get_head_lsn());
   sample_head();
   if (!opening_ && context_.log.get_stored_state().log_rank.term == term_) {
+    stream_.synchronized_term.store(term_);  // The warm-up may begin.
     const Lsn end_lsn = member_.term_gap_end_lsn.load();
     opening_ = {end_lsn - context_.shared.get_config().get_term_gap_block_count() + 1, end_lsn};
   }

@@ -14,9 +14,14 @@ namespace pagepool {
 // The part of a group's log that one primary has written.
 struct TermStart {
   bool operator==(const TermStart&) const = default;
+  [[nodiscard]] bool is_same_term(const TermStart& other) const {
+    return *this == other || (term == other.term && (primary_id == 0 || other.primary_id == 0));
+  }
 
   std::uint64_t term = 0;
-  std::uint64_t primary_id = 0;  // Distinguishes equal terms, which a restored etcd can grant.
+  // Distinguishes equal terms, which a restored etcd can grant. With majority commits it is 0 in an
+  // element that was rebuilt from the commit record, and the term may have started before `lsn`.
+  std::uint64_t primary_id = 0;
   Lsn lsn = 0;
 };
 

@@ -57,6 +57,7 @@ class Host final : public Replica, public ControlLink, public ConfigurationStore
   void set_orders(const ReplicaOrders& orders) override;
   [[nodiscard]] std::string get_copy_obstacle() const override { return ""; }
   [[nodiscard]] bool has_attached_processes() const override { return false; }
+  void learn_commit(Lsn /*lsn*/) override {}
   void record_common_lsn(Lsn /*lsn*/) override {}
   [[nodiscard]] std::optional<TermOpening> get_term_opening() const override { return opening_; }
   [[nodiscard]] ReplicaProgress get_progress(const MemberAddress& member) const override;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "consensus/model_group.h"
+#include "storage/encoding.h"
 
 namespace pagepool::consensus::model {
 namespace {
@@ -137,6 +138,7 @@ ReplicaProgress Host::get_progress(const MemberAddress& member) const {
 void Host::commit_log(Lsn committed_lsn, Lsn acknowledged_lsn) {
   if (committed_lsn <= committed_count_ + 1 && acknowledged_lsn <= published_count_ + 1) return;
   const std::size_t count = committed_lsn - 1;
+  require(log_[count - 1].group->term == orders_.term, "copies of an earlier term have committed");
   if (const Term term = orders_.record.forced_term; term > group_.forced_term_) {
     group_.forced_term_ = term;
     const bool is_lossless =
@@ -172,6 +174,8 @@ void Host::publish_entries(std::size_t count) {
 
 void Host::send_message(const MemberAddress& receiver, std::string_view payload) {
   ++sent_message_count;
+  require(load_record<Heartbeat>(std::as_bytes(std::span(payload))).report.ballot == disk.ballot,
+          "a message has a term or vote that a power loss would undo");
   Host* other = group_.find_host(receiver);
   if (other == nullptr || group_.is_cut[index][other->index]) return;
   other->inbox_.emplace(group_.draw_arrival_time(), ControlMessage{address, std::string(payload)});

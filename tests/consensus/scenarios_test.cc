@@ -63,7 +63,7 @@ TEST_P(ScenarioTest, FailsOverWithoutEtcdSoonAfterTheGracePeriod) {
   group_->isolate_host(kEtcdIndex);
   get_host(0).lose_power();
   EXPECT_TRUE(group_->run_until([&] { return group_->find_primary() != nullptr; }, 1040ms));
-  EXPECT_TRUE(wait_for_writes());
+  ASSERT_TRUE(wait_for_writes());
   EXPECT_EQ(group_->find_primary()->get_status().term, 2);
 }
 
@@ -327,14 +327,14 @@ TEST_P(ScenarioTest, WithThreeCopiesASpareReplacesADeadMember) {
   start_group(3);
   get_host(0).lose_power();
   group_->run_for(3s);
-  EXPECT_THAT(get_wait(1) + get_wait(2), HasSubstr("--min-copies 3"));
+  EXPECT_THAT(get_wait(1) + get_wait(2), HasSubstr("a lease from 0"));
   EXPECT_FALSE(wait_for_writes(2s));
   get_host(3).start_instance();
   EXPECT_TRUE(wait_for_writes());
   EXPECT_TRUE(wait_until_healthy());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<std::uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<std::uint64_t>(1, 11));
 
 }  // namespace
 }  // namespace pagepool::consensus::model

@@ -299,12 +299,14 @@ class GroupScenario {
   }
 
   // A primary that has abandoned a batch still shows the volumes without it, until it resigns.
+  // So does one that has answered UNKNOWN for an uncommitted tail, until that commits.
   void select_primary() {
     const auto has_final_volumes = [](const Host& host) {
       const ScopedAtomicSection section;
       if (!host.is_primary()) return false;
       const StreamState& stream = host.get_shared_state().header->stream;
-      return !stream.has_abandoned_batches(stream.mode.load());
+      return !stream.has_abandoned_batches(stream.mode.load()) &&
+             !host.get_shared_state().header->log.has_uncommitted_tail();
     };
     while (std::ranges::none_of(hosts_, has_final_volumes)) sleep_for(kMaintenanceInterval);
     workload_.shared = std::ranges::find_if(hosts_, has_final_volumes)->get_shared_state();

@@ -11,6 +11,7 @@ namespace pagepool::consensus {
 namespace {
 
 constexpr Duration kTransitionStepInterval = std::chrono::milliseconds(5);
+constexpr Duration kUrgentHeartbeatInterval = std::chrono::milliseconds(15);
 // Keeps the connection between two standbys open for their election.
 constexpr Duration kKeepaliveInterval = std::chrono::seconds(5);
 constexpr Duration kPeerExpiryTime = 2 * kKeepaliveInterval;
@@ -353,9 +354,9 @@ void Consensus::apply_decisions() {
   if (is_primary()) {
     replica_.set_orders(make_primary_orders());
     if (may_serve()) {
-      state_.lease_deadline.store(std::max(get_lease_deadline(), BootTime()));
+      state_.lease_deadline.store(std::max(get_serving_deadline(), BootTime()));
       state_.serving_term.store(ballot_.term);
-      is_serving_ = has_lease();
+      is_serving_ = inputs_.now < get_serving_deadline();
     }
   } else if (!primary_address_.empty() && is_ballot_durable() && group_id_ == local_.group_id) {
     replica_.set_orders(
@@ -371,7 +372,7 @@ void Consensus::apply_decisions() {
   send_key_request();
   send_heartbeats();
   publish_status();
-  if (is_serving_ && has_write_quorum() && is_promotion_requested())
+  if (is_serving_ && is_promotion_requested())
     end_promotion(/*is_refusal=*/false, std::exchange(promotion_warning_, {}));
 }
 
@@ -418,13 +419,18 @@ void Consensus::send_heartbeats() {
   if (group_id_ == 0) return;
   const MemberReport common_report = make_report();
   const bool is_passive = is_following();
+  // The first message on a connection to a restarted member is lost.
+  const bool is_urgent =
+      role_ != MemberRole::kFollower && !is_serving_ && !has_elapsed(role_time_, kElectionTimeout);
+  const Duration interval = is_passive  ? kKeepaliveInterval
+                            : is_urgent ? kUrgentHeartbeatInterval
+                                        : kHeartbeatInterval;
   for (auto& [address, peer] : peers_) {
     MemberReport report = common_report;
     report.grants_lease = peer.is_accepted && is_ballot_durable();
     report.grants_pre_vote = should_grant_pre_vote(peer);
     if (report.role == MemberRole::kComparing && is_voter(local_.record, peer.get_id()))
       report.replaced_id = peer.get_id();
-    const Duration interval = is_passive ? kKeepaliveInterval : kHeartbeatInterval;
     const bool has_changed = std::exchange(peer.sent_report, report) != report;
     const bool is_due = has_changed || has_elapsed(peer.send_time, interval);
     if (has_changed) peer.change_time = inputs_.now;

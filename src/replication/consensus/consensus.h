@@ -176,8 +176,14 @@ class Consensus {
   void record_progress();
   [[nodiscard]] bool is_record_logged() const;
   [[nodiscard]] bool has_committed_own_term() const;
-  [[nodiscard]] BootTime compute_lease_deadline(const VoterList& voters) const;
-  [[nodiscard]] BootTime get_lease_deadline() const;
+  [[nodiscard]] BootTime compute_lease_deadline(const VoterList& voters,
+                                                std::size_t min_count) const;
+  // Of the lease from a majority that has at least `min_count` voters, or all.
+  [[nodiscard]] BootTime get_lease_deadline(std::size_t min_count = 0) const;
+  // With fewer than --min-copies voters, a write could only wait.
+  [[nodiscard]] BootTime get_serving_deadline() const {
+    return get_lease_deadline(state_.min_copy_count);
+  }
   [[nodiscard]] bool has_lease() const { return inputs_.now < get_lease_deadline(); }
   [[nodiscard]] bool may_serve() const;
   [[nodiscard]] bool is_blocked() const;
@@ -185,7 +191,6 @@ class Consensus {
   [[nodiscard]] bool is_responsive_voter(const Voter& voter) const;
   [[nodiscard]] bool has_lag_below(const PeerEntry& entry, Duration max_lag) const;
   [[nodiscard]] bool is_in_sync(const PeerEntry& entry) const;
-  [[nodiscard]] bool has_write_quorum() const;
   [[nodiscard]] ReplicaOrders make_primary_orders() const;
 
   // handover.cc

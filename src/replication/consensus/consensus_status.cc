@@ -33,9 +33,9 @@ std::string Consensus::describe_primary_wait() const {
                           : key_.get_error();
   const auto silent = std::ranges::find_if_not(
       next_voters_, std::bind_front(&Consensus::is_responsive_voter, this));
-  if (!has_lease() && silent != next_voters_.end())
+  if (inputs_.now >= get_serving_deadline() && silent != next_voters_.end())
     return fmt::format("a lease from {}: {}", silent->address, remedy);
-  if (voters_.size() >= state_.min_copy_count && has_write_quorum())
+  if (voters_.size() >= state_.min_copy_count)
     return "the in-sync members to receive this member's log";
   return fmt::format("--min-copies {} in-sync members: {}", state_.min_copy_count, remedy);
 }
@@ -68,7 +68,7 @@ std::string Consensus::describe_election_wait() const {
 }
 
 std::string Consensus::describe_wait() const {
-  if (is_serving_) return has_write_quorum() ? "" : describe_primary_wait();
+  if (is_serving_) return "";
   if (is_primary()) return describe_primary_wait();
   if (role_ == MemberRole::kForcing && key_.is_available())
     return "the reachable members to store the forced term; stop them first";
@@ -131,7 +131,7 @@ void Consensus::append_member_statuses(GroupStatus& status) const {
 
 // Requests begin to wait for a restarting standby before the lease ends, so that none fails.
 void Consensus::update_resumption_deadline() {
-  if (is_following() || (is_serving_ && inputs_.now + kMemberTimeout < get_lease_deadline()))
+  if (is_following() || (is_serving_ && inputs_.now + kMemberTimeout < get_serving_deadline()))
     return state_.resumption_deadline.store({});
   for (const auto& [address, peer] : peers_) {
     if (is_primary() && inputs_.now < peer.restart_deadline &&

@@ -27,6 +27,7 @@ void Consensus::accept_heartbeat(const MemberAddress& sender, Peer& peer) {
   peer.is_accepted = true;
   peer.restart_deadline = report.is_restarting ? peer.restart_deadline : BootTime::min();
   grace_start_time_ = inputs_.now;
+  replica_.learn_commit(peer.heartbeat.committed_lsn);
   // Its forced term counts in get_known_forced_term().
   has_learned_forced_term_ |= peer.heartbeat.committed_lsn != 0;
   if (report.is_serving && !read_index_ && peer.echoed_time > confirmation_time_)
@@ -67,7 +68,7 @@ void Consensus::update_confirmation() {
     // The two lists differ for a moment after each change.
     if (report.list_id == local_.record.list_id) {
       is_in_sync_ = (report.in_sync_voter_mask >> index & 1) != 0;
-      if (std::popcount(report.in_sync_voter_mask) == kTargetVoterCount)
+      if (std::popcount(report.in_sync_voter_mask) == std::ssize(voters_))
         replica_.record_common_lsn(local_.committed_lsn);
     } else if (has_elapsed(confirmation_time_, kMaxInSyncLag)) {
       is_in_sync_ = false;

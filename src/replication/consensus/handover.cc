@@ -69,8 +69,10 @@ void Consensus::hand_over_term() {
   if (has_elapsed(std::max(writable_time_, resume_time_), kMemberTimeout)) {
     successor = find_replacement();
     if (successor == nullptr) return;
-    log_warning("handing the group over to {}, because the local disk blocks writes",
-                successor->first);
+    log_warning(
+        "resigning term {} and handing the group over to {}, because the local disk "
+        "blocks writes",
+        ballot_.term, successor->first);
     return release_term(successor->second.get_id());
   }
   if (!is_serving_ || !is_record_logged() || !is_list_committed() ||

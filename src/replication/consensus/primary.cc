@@ -62,7 +62,7 @@ void Consensus::run_primary() {
     return release_term(ballot_.id);
   }
   const bool is_alone_by_force = record_.record.forced_term != 0 && next_voters_.size() == 1;
-  if (is_promotion_forced() && !is_alone_by_force && !(is_serving_ && has_write_quorum()) &&
+  if (is_promotion_forced() && !is_alone_by_force && !is_serving_ &&
       has_elapsed(std::max(role_time_, resume_time_), kGracePeriod) && has_recent_key()) {
     release_term(ballot_.id);
     min_candidacy_time_ = inputs_.now + 2 * kGracePeriod;  // An election would not help.
@@ -82,7 +82,7 @@ void Consensus::record_progress() {
     ++in_sync_count;
     common_lsn = std::min(common_lsn, replica_.get_progress(entry.first).confirmed_lsn);
   }
-  if (in_sync_count == kTargetVoterCount) replica_.record_common_lsn(common_lsn);
+  if (in_sync_count > 1 && in_sync_count == voters_.size()) replica_.record_common_lsn(common_lsn);
 }
 
 bool Consensus::is_record_logged() const {
@@ -122,7 +122,7 @@ bool Consensus::advance_commit() {
   return has_committed_record;
 }
 
-BootTime Consensus::compute_lease_deadline(const VoterList& voters) const {
+BootTime Consensus::compute_lease_deadline(const VoterList& voters, std::size_t min_count) const {
   std::array<BootTime, kMaxListedMemberCount> storage;
   const std::span start_times = std::span(storage).first(voters.size());
   std::ranges::transform(voters, start_times.begin(), [this](const Voter& voter) {
@@ -130,14 +130,15 @@ BootTime Consensus::compute_lease_deadline(const VoterList& voters) const {
     if (voter.id == ballot_.id) return inputs_.now;
     return entry != nullptr ? entry->second.grant_time : BootTime::min();
   });
-  return find_quorum_value(start_times, get_majority_size(voters.size())) + kLeaseDuration;
+  const std::size_t count = std::clamp(min_count, get_majority_size(voters.size()), voters.size());
+  return find_quorum_value(start_times, count) + kLeaseDuration;
 }
 
 // While a change is being appended, the log may have either list.
-BootTime Consensus::get_lease_deadline() const {
-  BootTime deadline = compute_lease_deadline(next_voters_);
+BootTime Consensus::get_lease_deadline(std::size_t min_count) const {
+  BootTime deadline = compute_lease_deadline(next_voters_, min_count);
   if (local_.record_term == ballot_.term && !is_record_logged())
-    deadline = std::min(deadline, compute_lease_deadline(voters_));
+    deadline = std::min(deadline, compute_lease_deadline(voters_, min_count));
   return std::max(deadline, inherited_lease_deadline_);
 }
 
@@ -179,12 +180,6 @@ bool Consensus::is_in_sync(const PeerEntry& entry) const {
   return is_voter(local_.record, entry.second.get_id()) && entry.second.get_report().is_complete &&
          has_lag_below(entry,
                        progress.confirmed_lsn >= committed_lsn_ ? Duration::max() : kMaxInSyncLag);
-}
-
-bool Consensus::has_write_quorum() const {
-  const std::size_t count =
-      std::ranges::count_if(voters_, std::bind_front(&Consensus::is_responsive_voter, this));
-  return count >= std::min<std::size_t>(state_.min_copy_count, voters_.size());
 }
 
 ReplicaOrders Consensus::make_primary_orders() const {

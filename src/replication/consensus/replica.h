@@ -93,10 +93,13 @@ class Replica {
   // replacement process leaves its predecessor's writes pending, so repeating that one's orders
   // continues its term.
   virtual void set_orders(const ReplicaOrders& orders) = 0;
+  // The followed primary has committed its log below `lsn`. The stream says so too, but behind
+  // batches that may need the commit.
+  virtual void learn_commit(Lsn lsn) = 0;
   // Returns why this standby refuses to copy the pages of its primary, or "".
   [[nodiscard]] virtual std::string get_copy_obstacle() const = 0;
   [[nodiscard]] virtual bool has_attached_processes() const = 0;
-  // Each of three voters has the log below `lsn`, so none will need older changes in a copy.
+  // Each voter has the log below `lsn`, so none will need older changes in a copy.
   virtual void record_common_lsn(Lsn lsn) = 0;
 
   // The rest is for a primary.

@@ -8,6 +8,7 @@
 #include "recovery/start_token.h"
 #include "recovery/store_creation.h"
 #include "recovery/witness_key.h"
+#include "replication/consensus/group_key.h"
 #include "replication/member_directory.h"
 #include "replication/membership/configuration.h"
 #include "replication/membership/etcd_store.h"
@@ -122,7 +123,12 @@ Status check_group_store(const ServerOptions& options) {
   }
   PAGEPOOL_ASSIGN(const auto identity, load_identity(options.instance.paths.data_directory));
   if (value->revision == 0 || !identity) return {};
-  PAGEPOOL_ASSIGN(const GroupConfiguration stored, decode_configuration(value->text));
+  GroupConfiguration stored;
+  if (const Result<consensus::GroupKey> key = consensus::decode_group_key(value->text)) {
+    stored = {.group_id = key->group_id, .claim_id = key->is_founding ? 0U : 1U};
+  } else {
+    PAGEPOOL_ASSIGN(stored, decode_configuration(value->text));
+  }
   const GroupConfiguration& own = identity->configuration;
   if (stored.claim_id == 0 || own.claim_id == 0 || stored.group_id == own.group_id) return {};
   return make_error(ErrorCode::kInvalidArgument,
