@@ -75,10 +75,10 @@ struct StoreShares {
 
 // By rising floor.
 enum class SpaceUser : std::uint8_t {
-  kMap,     // The journal and write-back.
-  kSealer,  // With `wal_segments`. The floor of kPages has set its segments aside.
-  kCleaner,
-  kControl,  // A slot without pages, or the replacement of a slot.
+  kMap,      // The journal and write-back.
+  kSealer,   // With `wal_segments`. The floor of kPages has set its segments aside.
+  kCleaner,  // Also the replacement of a slot.
+  kControl,  // A slot without pages.
   kPages,    // The first batch of pages in a slot.
 };
 

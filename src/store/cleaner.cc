@@ -191,7 +191,7 @@ void Cleaner::plan_pass(Pass& pass) {
                     [](const RecordMove& move) { return move.entry.get_version().lsn; });
   for (const std::size_t count = distribute_moves(geometry, moves); outputs.size() > count;
        outputs.pop_back()) {
-    context_.segments.release_segment(outputs.back().segment);
+    context_.segments.release_segment(outputs.back().segment, /*is_unused=*/true);
   }
   if (moves.empty()) return pass.freed_victims.empty() ? abandon_pass(pass) : request_commit(pass);
   pass.copier.emplace(context_, limit_, std::move(outputs), std::move(moves),

@@ -231,7 +231,8 @@ std::optional<Status> RecordCopier::advance_writes(Lsn tail_lsn) {
 }
 
 void RecordCopier::release_segments() {
-  for (const Output& output : outputs_) context_.segments.release_segment(output.segment);
+  for (const Output& output : outputs_)
+    context_.segments.release_segment(output.segment, /*is_unused=*/!write_);
 }
 
 }  // namespace pagepool

@@ -30,8 +30,12 @@ class SummaryJob final : public SealJob {
           get_record_cost_bytes(geometry, page.get_location().get_size_bytes());
     }
     for (std::size_t index = 0; index < slots.slots.size(); ++index) {
-      SealedSegment sealed = describe_segment(context, slots.slots[index].segment, /*stream=*/0,
-                                              slots.end_lsn, std::move(slots.records[index]));
+      // A predecessor's write of this summary may be in flight, so its bytes depend only on the
+      // slot.
+      SealedSegment sealed =
+          describe_segment(context, slots.slots[index].segment, /*stream=*/0,
+                           geometry.get_slot_start_lsn(slots.slots[index].slot_number + 1),
+                           std::move(slots.records[index]));
       sealed.entry.live_bytes = live_bytes[sealed.entry.segment];
       writes_.push_back(sealed.summary);
       entries_.push_back(sealed.entry);

@@ -38,19 +38,36 @@ void SegmentAllocator::apply_entries(std::span<const SegmentEntry> entries) {
     ++state_counts_[static_cast<std::size_t>(entry.state)];
     live_bytes_ = live_bytes_ + entry.live_bytes - old_entry.live_bytes;
     free_segments_[old_entry.is_fully_written].erase(entry.segment);
+    if (old_entry.state == SegmentState::kFree) std::erase(avoided_segments_, entry.segment);
     locked_segments_.erase(entry.segment);
     end_reservation(entry.segment);
     if (entry.state == SegmentState::kFree) add_free_segment(entry.segment);
   }
 }
 
+void SegmentAllocator::add_free_segment(SegmentNumber segment) {
+  if (failed_segments_.erase(segment) != 0) {
+    avoided_segments_.push_back(segment);
+  } else {
+    free_segments_[entries_[segment].is_fully_written].insert(segment);
+  }
+}
+
+SegmentNumber SegmentAllocator::take_free_segment(Preference preference) {
+  const std::size_t preferred_index = preference == Preference::kFullyWritten ? 1 : 0;
+  for (const std::size_t index : {preferred_index, 1 - preferred_index}) {
+    std::set<SegmentNumber>& segments = free_segments_[index];
+    if (!segments.empty()) return segments.extract(segments.begin()).value();
+  }
+  const SegmentNumber segment = avoided_segments_.front();
+  avoided_segments_.pop_front();
+  return segment;
+}
+
 std::optional<SegmentNumber> SegmentAllocator::allocate_segment(SpaceUser user,
                                                                 Preference preference) {
   while (count_allocatable_segments(user) != 0) {
-    std::size_t index = preference == Preference::kFullyWritten ? 1 : 0;
-    if (free_segments_[index].empty()) index = 1 - index;
-    const SegmentNumber segment =
-        free_segments_[index].extract(free_segments_[index].begin()).value();
+    const SegmentNumber segment = take_free_segment(preference);
     if (files_.is_locked({segment}).value_or(true)) {
       locked_segments_.insert(segment);
       continue;
@@ -68,8 +85,9 @@ bool SegmentAllocator::end_reservation(SegmentNumber segment) {
   return !reservation.empty();
 }
 
-void SegmentAllocator::release_segment(SegmentNumber segment) {
+void SegmentAllocator::release_segment(SegmentNumber segment, bool is_unused) {
   PAGEPOOL_CHECK(end_reservation(segment), "segment={} is not reserved", segment);
+  if (!is_unused) avoid_segment(segment);
   add_free_segment(segment);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -40,8 +41,11 @@ class SegmentAllocator {
   // than the floor of `user`. It stays reserved until a commit names it, or release_segment().
   [[nodiscard]] std::optional<SegmentNumber> allocate_segment(
       SpaceUser user, Preference preference = Preference::kUnwritten);
-  // The segment may have a write in flight.
-  void release_segment(SegmentNumber segment);
+  // The segment may have a write in flight. Unless `is_unused`, this includes avoid_segment().
+  void release_segment(SegmentNumber segment, bool is_unused = false);
+  // A write to `segment`, which is reserved or in use, has failed. It may have a bad sector, so
+  // once it is free again, it is allocated after all others.
+  void avoid_segment(SegmentNumber segment) { failed_segments_.insert(segment); }
   // Makes locked segments available once their writes have ended. Call it now and then.
   void check_locked_segments();
 
@@ -64,12 +68,11 @@ class SegmentAllocator {
 
   // Counts those that are free, unreserved and not known to be locked.
   [[nodiscard]] std::uint64_t count_free_segments() const {
-    return free_segments_[0].size() + free_segments_[1].size();
+    return free_segments_[0].size() + free_segments_[1].size() + avoided_segments_.size();
   }
   [[nodiscard]] std::uint64_t count_reserved_segments(SpaceUser user) const {
     return reserved_counts_[static_cast<std::size_t>(user)];
   }
-  [[nodiscard]] bool has_fully_written_segment() const { return !free_segments_[1].empty(); }
   [[nodiscard]] std::uint64_t get_floor(SpaceUser user) const;
   // Returns how many segments `user` can allocate.
   [[nodiscard]] std::uint64_t count_allocatable_segments(SpaceUser user) const;
@@ -88,10 +91,8 @@ class SegmentAllocator {
   [[nodiscard]] std::uint64_t get_live_bytes() const { return live_bytes_; }
 
  private:
-  void add_free_segment(SegmentNumber segment) {
-    free_segments_[entries_[segment].is_fully_written].insert(segment);
-  }
-
+  void add_free_segment(SegmentNumber segment);
+  [[nodiscard]] SegmentNumber take_free_segment(Preference preference);
   // Returns false if `segment` was not reserved.
   bool end_reservation(SegmentNumber segment);
 
@@ -99,11 +100,13 @@ class SegmentAllocator {
   std::vector<SegmentEntry> entries_;
   std::array<std::uint64_t, 7> state_counts_{};
   std::uint64_t live_bytes_ = 0;
-  // Each segment of the state kFree is in one of these three.
+  // Each segment of the state kFree is in one of these four.
   std::array<std::set<SegmentNumber>, 2> free_segments_;  // By is_fully_written.
+  std::deque<SegmentNumber> avoided_segments_;            // By the time of their failure.
   std::set<SegmentNumber> locked_segments_;
   std::map<SegmentNumber, SpaceUser> reserved_segments_;
   std::array<std::uint64_t, static_cast<std::size_t>(SpaceUser::kPages) + 1> reserved_counts_{};
+  std::set<SegmentNumber> failed_segments_;  // They join `avoided_segments_` when they are free.
   StoreShares shares_;
   std::uint64_t promised_count_ = 0;
 };

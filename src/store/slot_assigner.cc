@@ -182,37 +182,47 @@ std::optional<SegmentEntry> SlotAssigner::take_store_segment() {
 }
 
 std::vector<SegmentNumber> SlotAssigner::list_free_log_segments() const {
-  std::vector<bool> is_named(context_.map.get_root().log_segment_count);
+  std::vector<bool> is_taken(context_.map.get_root().log_segment_count);
   for (const SlotEntry& slot : context_.map.get_tables().slots.get_entries())
-    is_named.at(slot.segment) = true;
+    is_taken.at(slot.segment) = true;
+  for (const SegmentNumber segment : reserved_log_segments_) is_taken[segment] = true;
   std::vector<SegmentNumber> segments;
-  for (SegmentNumber segment = 0; segment < is_named.size() && segments.size() <= kMaxLeadCount + 1;
-       ++segment) {
-    if (!is_named[segment] && !reserved_log_segments_.contains(segment) &&
+  const auto add_segment = [&](SegmentNumber segment) {
+    if (segments.size() <= kMaxLeadCount && !is_taken[segment] &&
         !context_.io.get_files().is_locked({segment, /*is_in_log_file=*/true}).value_or(true)) {
       segments.push_back(segment);
     }
+  };
+  for (SegmentNumber segment = 0; segment < is_taken.size(); ++segment) {
+    if (std::ranges::count(failed_log_segments_, segment) == 0) add_segment(segment);
   }
+  std::ranges::for_each(failed_log_segments_, add_segment);
   return segments;
 }
 
+// A replacement frees as many segments as it takes, so it may use the cleaner's reserve. The empty
+// slots can hold all others.
 std::optional<SegmentNumber> SlotAssigner::take_replacement_segment() {
   if (!has_log_file()) {
-    if (written_segments_.empty()) {
-      return context_.segments.allocate_segment(SpaceUser::kControl,
-                                                SegmentAllocator::Preference::kFullyWritten);
-    }
-    const SegmentNumber segment = written_segments_.front();
-    written_segments_.pop_front();
-    return segment;
+    return context_.segments.allocate_segment(SpaceUser::kCleaner,
+                                              SegmentAllocator::Preference::kFullyWritten);
   }
   const std::vector<SegmentNumber> segments = list_free_log_segments();
   if (segments.empty()) return std::nullopt;
+  // The copy is written before the commit, and a miss may still read the segment's earlier slot.
+  context_.shared.header->store.raise_generation(segments.front());
   return *reserved_log_segments_.insert(segments.front()).first;
 }
 
 void SlotAssigner::release_replacement_segment(SegmentNumber segment) {
-  if (reserved_log_segments_.erase(segment) == 0) context_.segments.release_segment(segment);
+  if (reserved_log_segments_.erase(segment) == 0) return context_.segments.release_segment(segment);
+  avoid_segment(segment);
+}
+
+void SlotAssigner::avoid_segment(SegmentNumber segment) {
+  if (!has_log_file()) return context_.segments.avoid_segment(segment);
+  std::erase(failed_log_segments_, segment);
+  failed_log_segments_.push_back(segment);
 }
 
 bool SlotAssigner::can_assign_slot() const {

@@ -27,6 +27,8 @@ class SlotAssigner {
   // Reserves an unlocked segment for the replacement of a slot, in the file that has the slots.
   [[nodiscard]] std::optional<SegmentNumber> take_replacement_segment();
   void release_replacement_segment(SegmentNumber segment);
+  // As SegmentAllocator::avoid_segment(), for that of a slot.
+  void avoid_segment(SegmentNumber segment);
   // Call it once a commit has named those that were not released.
   void forget_replacement_segments() { reserved_log_segments_.clear(); }
 
@@ -65,6 +67,7 @@ class SlotAssigner {
   std::uint64_t log_slot_count_;
   std::deque<SegmentNumber> written_segments_;  // Reserved, and fully written.
   std::set<SegmentNumber> reserved_log_segments_;
+  std::vector<SegmentNumber> failed_log_segments_;  // By the time of their failure.
   std::shared_ptr<Zeroing> zeroing_;
   TransferBuffer zeros_;
   TransferLimit zeroing_limit_;

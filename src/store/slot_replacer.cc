@@ -16,6 +16,29 @@ SegmentId get_slot_segment(const SlotEntry& slot) {
   return {slot.segment, slot.is_in_log_file != 0};
 }
 
+// Reads the blocks that the batches in `blocks` have written, and zeros the others.
+Status read_written_blocks(const File& file, std::uint64_t offset_bytes,
+                           std::span<std::byte> blocks, HeaderTag tag,
+                           std::uint32_t page_size_bytes) {
+  std::ranges::fill(blocks, std::byte{0});
+  for (std::size_t position = 0; position < blocks.size();) {
+    const std::span<std::byte> rest = blocks.subspan(position);
+    std::optional<DecodedBatch> batch;
+    std::size_t size_bytes = 0;
+    for (; !batch && size_bytes < rest.size(); size_bytes += kBlockSizeBytes) {
+      PAGEPOOL_TRY(read_until_confirmed(file, offset_bytes + position + size_bytes,
+                                        rest.subspan(size_bytes, kBlockSizeBytes)));
+      batch = decode_batch_header(rest.first(size_bytes + kBlockSizeBytes), tag);
+    }
+    // retag_batches() reports a damaged header.
+    if (!batch || batch->header.next_lsn <= batch->header.lsn) return {};
+    size_bytes = std::min(get_stored_batch_size(batch->header, page_size_bytes), rest.size());
+    PAGEPOOL_TRY(read_until_confirmed(file, offset_bytes + position, rest.first(size_bytes)));
+    position += (batch->header.next_lsn - batch->header.lsn) * kBlockSizeBytes;
+  }
+  return {};
+}
+
 }  // namespace
 
 Duration SlotReplacer::run_step() {
@@ -68,9 +91,12 @@ Status SlotReplacer::start_copy(const SlotEntry& old_slot, Lsn end_lsn) {
         if (size_bytes == 0) return {};
         PAGEPOOL_ASSIGN(const LogIdentity identity, read_log_identity(log_path));
         const AlignedBuffer blocks(size_bytes);
-        PAGEPOOL_TRY(read_until_confirmed(*source, source_offset_bytes, blocks.get_bytes()));
-        PAGEPOOL_TRY(retag_batches(blocks.get_bytes(), first_lsn,
-                                   get_slot_tag(identity.header_tag, old_slot.generation),
+        const HeaderTag old_tag = get_slot_tag(identity.header_tag, old_slot.generation);
+        if (!read_until_confirmed(*source, source_offset_bytes, blocks.get_bytes())) {
+          PAGEPOOL_TRY(read_written_blocks(*source, source_offset_bytes, blocks.get_bytes(),
+                                           old_tag, geometry.page_size_bytes));
+        }
+        PAGEPOOL_TRY(retag_batches(blocks.get_bytes(), first_lsn, old_tag,
                                    get_slot_tag(identity.header_tag, generation)));
         return write_and_verify(target, target_offset_bytes, blocks.get_bytes());
       },
@@ -106,7 +132,9 @@ void SlotReplacer::fail_copy(const Error& error) {
 void SlotReplacer::replace_segment(const SlotEntry& old_slot, const SlotEntry& new_slot,
                                    JournalChanges& changes) const {
   changes.slots.put_entry(new_slot);
-  if (new_slot.is_in_log_file != 0 || new_slot.segment == old_slot.segment) return;
+  if (new_slot.segment == old_slot.segment) return;
+  assigner_.avoid_segment(old_slot.segment);
+  if (new_slot.is_in_log_file != 0) return;
   changes.segments.put_entry(context_.segments.make_entry(old_slot.segment, SegmentState::kFree));
   changes.segments.put_entry(context_.segments.make_entry(new_slot.segment, SegmentState::kSlot));
 }

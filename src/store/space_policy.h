@@ -24,9 +24,9 @@ struct SpacePolicy {
     policy.pass_count = std::min(output_count, kMaxPassCount);
     policy.pass_output_count = output_count / policy.pass_count;
     policy.throttle_headroom = std::clamp<std::uint64_t>(slack_count / 24, 1, 12);
-    policy.target_headroom = std::min(policy.throttle_headroom + output_count +
-                                          std::clamp<std::uint64_t>(slack_count / 32, 1, 16),
-                                      std::max<std::uint64_t>(slack_count / 2, 1));
+    policy.target_headroom = std::min(
+        policy.throttle_headroom + output_count + std::clamp<std::uint64_t>(slack_count / 32, 1, 8),
+        std::max<std::uint64_t>(slack_count / 2, 1));
     return policy;
   }
 

@@ -124,7 +124,11 @@ std::optional<StoreAddress> StoreCommitter::find_record_address(std::size_t size
   if (address && failed_append_count_ < kMaxAppendAttemptCount) return address;
   const std::optional<SegmentNumber> segment = context_.segments.allocate_segment(SpaceUser::kMap);
   if (!segment) return address;
-  if (new_journal_segment_) context_.segments.release_segment(*new_journal_segment_);
+  if (new_journal_segment_) {
+    context_.segments.release_segment(*new_journal_segment_);
+  } else if (address) {
+    context_.segments.avoid_segment(geometry.get_segment(*address));
+  }
   new_journal_segment_ = segment;
   failed_append_count_ = 0;
   return geometry.get_address(*segment);
