@@ -38,9 +38,11 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
   const bool verifies_log = instance.storage.verifies_log;
   observe_log_file(*log_file_);
   for (const auto& [path, inode] : disk_.entries) {
-    if (is_store_path(path)) observe_log_file(*inode);
+    if (is_store_path(path)) observe_store_file(*inode);
   }
-  disk_.observe_new_store_file = std::bind_front(&CommitChecker::observe_log_file, this);
+  disk_.observe_new_store_file = std::bind_front(&CommitChecker::observe_store_file, this);
+  if (config_.has_feature(TestFeature::kSegments))
+    disk_.entries.at(instance.storage.paths.get_manifest_path())->is_discarded_by_any_sync = true;
   if (config_.has_majority_commits()) return;  // Its records have another format.
   if (!verifies_log || (commit_file_ && commit_file_->get_size() < kCommitFileSizeBytes))
     commit_file_.reset();
@@ -61,6 +63,12 @@ CommitChecker::CommitChecker(const RunningInstance& instance, HistoryChecker& hi
     };
   }
   observe_stores(&log_.durable_lsn, [this] { check_publication(); });
+}
+
+void CommitChecker::observe_store_file(Inode& file) {
+  const DataPaths& paths = instance_.storage.paths;
+  if (paths.log_directory == paths.data_directory) return observe_log_file(file);
+  file.is_discarded_by_any_sync = true;
 }
 
 void CommitChecker::observe_log_file(Inode& file) {

@@ -37,6 +37,7 @@ class CommitChecker {
     std::vector<std::byte> bytes;
   };
 
+  void observe_store_file(Inode& file);
   void observe_log_file(Inode& file);
   void observe_log_write(const Inode* file, std::uint64_t offset_bytes,
                          std::span<const std::byte> bytes);

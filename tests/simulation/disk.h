@@ -56,7 +56,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
   std::vector<const OpenFile*> open_files;
   WriteObserver observe_submitted_write;    // May be empty.
   std::shared_ptr<WriteCache> write_cache;  // Null if a sync covers only its own file.
-  // By a failed sync of another file of `write_cache`. Only the commit path tolerates that.
+  // By a failed sync of another file of `write_cache`. The commit path and the store tolerate that.
   bool is_discarded_by_any_sync = false;
   // Slots share their file with the checkpointer. --wal-verification off accepts that a failed sync
   // of another process loses a write, so such a sync discards nothing of this file.

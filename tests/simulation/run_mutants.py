@@ -717,6 +717,79 @@ MUTANTS = {
         "if (!is_log_complete()) {",
         "if (false) {",
     ),
+    # The rules of spec/store_device.pml and spec/store_space.pml.
+    "store_without_free_after_commit": (
+        "store/cleaner.cc",
+        "  pass.phase = Phase::kCommit;",
+        "pass.phase = Phase::kCommit; for (const SegmentNumber segment : pass.freed_victims)"
+        "context_.segments.apply_entries(std::array{SegmentEntry{segment, SegmentState::kFree}});",
+    ),
+    "store_without_segment_lock": (
+        "store/segment_allocator.cc",
+        "if (files_.is_locked({segment}).value_or(true)) {",
+        "if (false) {",
+    ),
+    "store_without_journal_lock": (
+        "store/store_committer.cc",
+        "    address.reset();",
+        "    std::ignore = address;",
+    ),
+    "store_without_sync_before_read_back": (
+        "store/verified_write.cc",
+        "if (phase_ == Phase::kSync) start_syncs();",
+        "",
+    ),
+    "store_without_read_back": (
+        "store/verified_write.cc",
+        "stored.bytes.size()) != 0",
+        "0) != 0",
+    ),
+    "store_without_record_verification": (
+        "store/record_copier.cc",
+        "decode_record(record, move.entry.get_version().checksum, page_).empty()",
+        "false",
+    ),
+    "store_without_commit_record": (
+        "store/store_committer.cc",
+        "is_inherited_ = root_.sequence != context.shared.header->store.applied_sequence.load();",
+        "",
+    ),
+    "store_without_root_lock": (
+        "storage/root_file.cc",
+        "if (has_lock) return",
+        "if (has_lock || pair_index == 0) return",
+    ),
+    "store_without_root_sync": (
+        "store/root_write.cc",
+        "Phase::kWrite ? Phase::kSync : Phase::kReadBack",
+        "Phase::kWrite ? Phase::kReadBack : Phase::kReadBack",
+    ),
+    "store_without_root_read_back": (
+        "store/root_write.cc",
+        "!std::ranges::equal(block_.bytes, stored_block_.bytes)",
+        "false",
+    ),
+    "store_without_cleaner_reserve": (
+        "storage/store_shares.h",
+        "if (user >= SpaceUser::kControl) count += kCleanerStreamCount;\n"
+        "  if (user >= SpaceUser::kPages) count += 2;",
+        "",
+    ),
+    "store_without_map_reserve": (
+        "store/segment_allocator.cc",
+        "if (user < SpaceUser::kCleaner) return 0;",
+        "if (user != SpaceUser::kSealer) return 0;",
+    ),
+    "store_without_voided_entries": (
+        "store/slot_changes.cc",
+        "if (!is_void) changes",
+        "if (!is_void || true) changes",
+    ),
+    "store_without_slot_retagging": (
+        "store/slot_replacer.cc",
+        "slot.generation = commit.root.sequence + 1;",
+        "",
+    ),
     # The rules of spec/store_map.pml.
     "store_without_unloaded_entry": (
         "access/page_reader.cc",

@@ -63,11 +63,38 @@ struct InFlightRequest {
     return is_slow ? scheduler.draw_duration(20ms, 200ms) : Duration::zero();
   }
 
+  // The store's checkpointer must survive these faults; the log has faults of its own.
+  [[nodiscard]] bool draw_store_fault(double probability, const char* name) const {
+    if (process->name != "checkpointer" || probability == 0 ||
+        !(is_store_path(file->path) || file->path.ends_with("/manifest")) ||
+        !get_scheduler().draw_boolean(probability)) {
+      return false;
+    }
+    ++get_scheduler().counters[name];
+    return true;
+  }
+
+  // The write lands after its timeout, or after its segment could have been reused.
+  [[nodiscard]] Duration draw_stuck_time() const {
+    const bool is_stuck = request.operation == IoOperation::kWrite &&
+                          draw_store_fault(get_scheduler().fault_rates.slow_io_probability * 3,
+                                           "store: stuck writes");
+    return is_stuck ? get_scheduler().draw_duration(500ms, 4s) : Duration::zero();
+  }
+
   void transfer_data() {
+    const FaultRates& rates = get_scheduler().fault_rates;
     is_transferred = true;
     if (process->is_killed) ++get_scheduler().counters["I/O requests after a kill"];
     if (request.operation == IoOperation::kRead) {
       result = file->inode->read_bytes(draw_read_offset(), request.buffer);
+      if (result > 0 && rates.fails_reads &&
+          draw_store_fault(rates.io_failure_probability / 2, "store: wrong reads")) {
+        request.buffer[get_scheduler().draw_integer(result)] ^= std::byte{1};
+      }
+    } else if (request.operation == IoOperation::kWrite &&
+               draw_store_fault(rates.io_failure_probability / 2, "store: dropped writes")) {
+      result = std::ssize(request.buffer);
     } else if (request.operation != IoOperation::kSyncData) {
       result = file->inode->write_bytes(request.offset_bytes, request.buffer);
     }
@@ -214,7 +241,8 @@ class SimulatedIoEngine final : public IoEngine {
         request.operation == IoOperation::kDurableWrite) {
       record_sync(request.tag, *in_flight->file->inode);
     }
-    const Duration latency = in_flight->reserve_disk_time() + draw_io_latency(*in_flight->file);
+    const Duration latency = in_flight->reserve_disk_time() + in_flight->draw_stuck_time() +
+                             draw_io_latency(*in_flight->file);
     get_scheduler().schedule_event(latency, [in_flight] {
       in_flight->transfer_data();
       get_scheduler().schedule_event(
