@@ -74,6 +74,11 @@ std::uint64_t BatchBuilder::poll_next_write() {
       channel_queue_.push_back(channel_index);
       cursors_[channel_index].absence_time = previous_poll_time;
     }
+    if (pacer_.is_pacing() && !is_stream_channel(channel_index)) {
+      pacer_.reserve_writes(channel_index,
+                            std::max(cursors_[channel_index].batched_count,
+                                     shared_.channels[channel_index].completed_count.load()));
+    }
   }
   admission_queue_.add_waiters(channel_indexes);
   pacer_.resume_channels(poll_time_, channel_queue_);
@@ -104,16 +109,16 @@ const WriteRequest* BatchBuilder::find_next_write() {
     Channel& channel = shared_.channels[channel_queue_.front()];
     ChannelCursor& cursor = cursors_[channel_queue_.front()];
     cursor.batched_count = std::max(cursor.batched_count, channel.completed_count.load());
-    const bool is_streamed =
-        channel_queue_.front() == kStreamChannelIndex && shared_.get_config().is_group_member;
-    if (!is_streamed && cursor.batched_count < channel.submitted_count.load()) {
+    if (!is_stream_channel(channel_queue_.front()) &&
+        cursor.batched_count < channel.submitted_count.load()) {
       const WriteRequest& request = channel.get_write(cursor.batched_count);
       if (awaits_versions(channel, request)) {
         leaf_waiters_.push_back(channel_queue_.front());
         continue;
       }
-      if (std::exchange(cursor.paced_count, cursor.batched_count + 1) <= cursor.batched_count &&
-          pacer_.try_delay_write(channel_queue_.front(), request)) {
+      // Other writes wait for the holder, whose reservation would expire meanwhile.
+      if (!(reservation_ && reservation_->is_held_by(channel)) &&
+          pacer_.try_delay_write(channel_queue_.front(), cursor.batched_count, poll_time_)) {
         continue;
       }
       if (!reservation_ || !reservation_->blocks_write(channel, request)) return &request;
@@ -233,6 +238,7 @@ bool BatchBuilder::fill_batch(BatchRecord& batch, Lsn limit_lsn, const WriteResu
              .position = cursors_[channel_index].batched_count++,
              .result = rejection.code == ErrorCode::kOk ? validate_write(channel_index, *request)
                                                         : rejection};
+    pacer_.forget_write(channel_index, write.position);
     if (write.result.code == ErrorCode::kOk) {
       write.result.lsn =
           new_next_lsn - Lsn{request->page_count} * shared_.get_config().get_blocks_per_page();
@@ -260,7 +266,7 @@ void BatchBuilder::add_listed_writes(BatchRecord& batch, std::span<const ListedW
     ChannelCursor& cursor = get_cursor(channel_index);
     const std::uint64_t position = std::max(cursor.batched_count, channel.completed_count.load());
     cursor.batched_count = position + 1;
-    pacer_.charge_listed_write(channel_index, channel.get_write(position));
+    pacer_.charge_listed_write(channel_index, position);
     BatchedWrite& write = batch.writes[batch.write_count++];
     write = {channel_index, position, {.code = ErrorCode::kOk, .lsn = lsn}};
     add_unpublished_versions(write);

@@ -68,7 +68,6 @@ class BatchBuilder {
     std::uint64_t batched_count = 0;
     // As in Channel, but before the completion. A successor decides an unrecorded write again.
     std::uint64_t lost_end_position = 0;
-    std::uint64_t paced_count = 0;  // The WritePacer has seen the writes below this position.
     bool is_queued = false;
     TimePoint absence_time{};  // Of the last poll before the one that queued the channel.
   };
@@ -78,6 +77,9 @@ class BatchBuilder {
   };
 
   [[nodiscard]] ChannelCursor& get_cursor(ChannelIndex channel_index);
+  [[nodiscard]] bool is_stream_channel(ChannelIndex channel_index) const {
+    return channel_index == kStreamChannelIndex && shared_.get_config().is_group_member;
+  }
   [[nodiscard]] const WriteRequest* find_next_write();
   [[nodiscard]] std::uint64_t count_blocks(std::uint32_t page_count) const;
   [[nodiscard]] std::uint32_t count_pages(Lsn block_count) const;

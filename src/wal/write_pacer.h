@@ -16,13 +16,33 @@ class WritePacer {
   explicit WritePacer(const SharedState& shared)
       : shared_(shared), shares_(shared.header->disk_queue.write_shares) {}
 
-  // Call one of these two once for each write. The first returns true if the channel must wait.
-  [[nodiscard]] bool try_delay_write(ChannelIndex channel_index, const WriteRequest& request) {
-    const TimePoint time = reserve_start_time(channel_index, request);
-    if (time != TimePoint()) delayed_channels_.emplace(time, channel_index);
-    return time != TimePoint();
+  [[nodiscard]] bool is_pacing() const { return shares_.is_pacing(); }
+  // Reserves a time for each new write of the channel, from `first_position` on. All at once, so
+  // that a pipeline does not wait for one round of its flow per write.
+  void reserve_writes(ChannelIndex channel_index, std::uint64_t first_position) {
+    Channel& channel = shared_.channels[channel_index];
+    const std::uint64_t end_position = channel.submitted_count.load();
+    for (std::uint64_t position = first_position; position < end_position; ++position) {
+      if (const auto [entry, is_new] = start_times_.try_emplace({channel_index, position}); is_new)
+        entry->second = reserve_start_time(channel_index, channel.get_write(position));
+    }
   }
-  void charge_listed_write(ChannelIndex channel_index, const WriteRequest& request) {
+  // Returns true if the channel must wait for the time of its write at `position`.
+  [[nodiscard]] bool try_delay_write(ChannelIndex channel_index, std::uint64_t position,
+                                     TimePoint now) {
+    if (!shares_.is_pacing()) return false;
+    if (!start_times_.contains({channel_index, position})) reserve_writes(channel_index, position);
+    const TimePoint time = start_times_[{channel_index, position}];
+    if (time > now) delayed_channels_.emplace(time, channel_index);
+    return time > now;
+  }
+  // Call one of these two when a write joins a batch.
+  void forget_write(ChannelIndex channel_index, std::uint64_t position) {
+    start_times_.erase({channel_index, position});
+  }
+  void charge_listed_write(ChannelIndex channel_index, std::uint64_t position) {
+    if (start_times_.erase({channel_index, position}) != 0) return;
+    const WriteRequest& request = shared_.channels[channel_index].get_write(position);
     list_resume_time_ = std::max(list_resume_time_, reserve_start_time(channel_index, request));
   }
 
@@ -67,6 +87,7 @@ class WritePacer {
 
   const SharedState& shared_;
   DiskShares shares_;
+  std::map<std::pair<ChannelIndex, std::uint64_t>, TimePoint> start_times_;  // By position.
   std::multimap<TimePoint, ChannelIndex> delayed_channels_;
   TimePoint list_resume_time_;
 };
