@@ -30,6 +30,7 @@ rate, that takes three times as long, up to 9 s. Most rules came from a failure,
 | A short excess measured 3,700 reads a second on a disk of 3,000, because the limit had saved credit | It raises the estimate by at most 3% |
 | A latency of 8 ms that no queue caused lowered the limit again and again, to a backlog of 0.5 s | If the disk keeps up and the delay neither rises nor falls, that is its base, and the limit ends |
 | A server that started on a saturated disk took the delay for its base | The base starts at 0 |
+| Each write of a pipeline waited for a round of its flow, so 32 took 6 s instead of 0.2; a transaction's [reservation](transactions.md) expired while its retry waited | A channel reserves for all its writes at once, and the holder does not wait |
 
 A longest period of 27 s gave a p99 of 8 to 16 ms in the model of a cgroup, against 12 to 14 ms in the worse seeds with 9 s. We did not keep it, because a disk that recovers stays limited for that long.
 

@@ -8,7 +8,7 @@ namespace pagepool {
 namespace {
 
 constexpr double kInitialShare = 0.87;
-constexpr Duration kMinRecoveryTime = std::chrono::seconds(1);
+constexpr Duration kMinRecoveryTimePerSample = std::chrono::milliseconds(250);
 constexpr Duration kMaxRecoveryTime = std::chrono::seconds(9);
 constexpr Duration kPeakHalfLife = std::chrono::seconds(5);
 // A disk that is slow for longer has a new capacity.
@@ -16,7 +16,7 @@ constexpr Duration kMaxStallTime = std::chrono::seconds(2);
 // For this long after a delay that was no queue, another one confirms no capacity.
 constexpr Duration kNoiseTime = std::chrono::seconds(10);
 // A longer delay is never the disk's usual one.
-constexpr Duration kMaxBaseDelay = std::chrono::milliseconds(50);
+constexpr Duration kMaxBaseDelay = std::chrono::milliseconds(25);
 // In cost per second: 20 reads of one page. Below it the disk is stalled, and has nothing to share.
 constexpr double kMinCapacity = 200;
 
@@ -55,14 +55,17 @@ bool DiskCapacity::add_sample(const DiskSample& sample) {
   if (sample.cost > 1.3 * rate * to_seconds(sample.duration)) return false;  // It is ending.
   delayed_count_ = 0;
   const Duration previous_delay = std::exchange(saturated_delay_, *sample.delay);
+  const Duration min_recovery_time = kMinRecoveryTimePerSample * static_cast<int>(window_size_);
   const bool keeps_up = permitted_rate && rate >= 0.8 * *permitted_rate &&
                         *sample.delay < window_.at(1).delay.value_or(Duration()) * 5 / 4;
   if (keeps_up && !has_drained_) {
     if (*sample.delay >= previous_delay * 8 / 10) {
       // The disk keeps up and a pause has not helped, so no queue causes the delay.
       base_delay_ = std::min(*sample.delay, kMaxBaseDelay);
-      elapsed_time_ = recovery_time_ = kMinRecoveryTime;
+      elapsed_time_ = recovery_time_ = min_recovery_time;
       remaining_noise_time_ = kNoiseTime;
+      // Such a delay may be the queue of a capacity that was measured too high.
+      if (*sample.delay > 2 * kMaxBaseDelay) capacity_ = 0;
       return false;
     }
   } else if (permitted_rate && has_drained_ && rate > 0.9 * capacity_ &&
@@ -73,7 +76,7 @@ bool DiskCapacity::add_sample(const DiskSample& sample) {
       recovery_time_ = std::min(3 * recovery_time_, kMaxRecoveryTime);
   } else {
     if (!keeps_up || rate > capacity_) capacity_ = rate;
-    recovery_time_ = kMinRecoveryTime;
+    recovery_time_ = min_recovery_time;
   }
   elapsed_time_ = {};
   has_drained_ = false;

@@ -99,10 +99,10 @@ void DiskQueueController::update_shares(TimePoint now) {
 
   std::optional<Duration> write_delay = sampled_log_latency_.take_mean();
   const TimePoint wait_start_time = state_.log_wait_start_time.load();
-  if (latency_.log_space_wait_time.load() > start_time ||
-      (wait_start_time != TimePoint() && wait_start_time < start_time)) {
+  if (wait_start_time != TimePoint() && wait_start_time < start_time)
+    write_delay = std::max(write_delay.value_or(Duration()), now - wait_start_time);
+  if (latency_.log_space_wait_time.load() > start_time)
     write_delay = std::max(write_delay.value_or(Duration()), now - start_time);
-  }
   write_shares_.update_shares(write_delay, flow_count > 1);
 }
 
