@@ -30,7 +30,8 @@ class Fault(NamedTuple):
     ends_lock_epoch: bool = False
     needs_fault_disk: bool = False
     needs_group: bool = False
-    is_minority: bool = False  # A group of three must serve while it lasts.
+    is_minority: bool = False  # A group with a spare member must serve while it lasts.
+    is_default: bool = True
     is_exclusive: bool = False  # It is not combined with another fault.
 
 
@@ -201,7 +202,7 @@ def delay_disk(scenario, node):
     delay_ms, count = generator.choice([(5000, 1), (5000, 2), (30, None), (400, None)])
     log_event(f"  {operation} {action} {delay_ms} {count}")
     rule = node.file_system.add_rule(
-        operation, "*/data/*", action, delay_ms, count, generator.randrange(8)
+        operation, "*/data*", action, delay_ms, count, generator.randrange(8)
     )
     try:
         yield
@@ -213,7 +214,23 @@ def delay_disk(scenario, node):
 def fail_disk_writes(scenario, node):
     count = scenario.random.choice([1, 3, 12, None])
     log_event(f"  count={count}")
-    rule = node.file_system.add_rule("write", "*/data/*", "fail", errno.EIO, count)
+    rule = node.file_system.add_rule("write", "*/data*", "fail", errno.EIO, count)
+    yield
+    rule.remove()
+    wait_until(lambda: node.get_status()["write_error"] is None, "the resumption of writes")
+
+
+# The checkpoints of format 3 do not read their pages back, so this fault can damage those.
+@register_fault(weight=5, needs_fault_disk=True, is_exclusive=True, is_default=False, **POWER_LOSS)
+def drop_disk_writes(scenario, node):
+    """A sync fails and discards what it covers, or a write reports success without an effect."""
+    generator = scenario.random
+    arguments = generator.choice(
+        [("sync", "*/data*", "fail", errno.EIO), ("write", "*/data*/store.*", "tear", 0)]
+    )
+    count, skip_count = generator.choice([1, 2, 8]), generator.randrange(30)
+    log_event(f"  {arguments} count={count}")
+    rule = node.file_system.add_rule(*arguments, count, skip_count)
     yield
     rule.remove()
     wait_until(lambda: node.get_status()["write_error"] is None, "the resumption of writes")

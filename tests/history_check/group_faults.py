@@ -60,6 +60,30 @@ def restart_etcd(scenario, _node):
     scenario.cluster.etcd.start()
 
 
+@register_fault(needs_group=True, is_exclusive=True)
+def restore_etcd(scenario, _node):
+    """It returns to the previous such fault, with a new cluster token."""
+    etcd = scenario.cluster.etcd
+    count = scenario.fault_counts["restore_etcd"]
+    if count > 1:
+        etcd.restore_snapshot(cluster_token=f"restore-{count}")
+    yield
+    etcd.save_snapshot()
+
+
+@register_fault(needs_group=True, is_exclusive=True, **POWER_LOSS)
+def recreate_containers(scenario, _node):
+    """Some members keep only their data directories."""
+    nodes = scenario.random.sample(scenario.nodes, scenario.random.randint(1, len(scenario.nodes)))
+    log_event(f"  {[node.name for node in nodes]}")
+    for node in nodes:
+        node.kill()
+        node.remove_state_directory()
+    yield
+    for node in nodes:
+        node.start()
+
+
 @register_fault(needs_group=True, needs_fault_disk=True, is_exclusive=True, **POWER_LOSS)
 def cut_power_of_group(scenario, _node):
     nodes = scenario.random.sample(scenario.nodes, scenario.random.randint(2, len(scenario.nodes)))
@@ -98,9 +122,8 @@ def _lose_data(scenario, node):
     """An empty or older disk, on the same host or another, or a removed file."""
     # An attached process would keep the old pool, which the first node has no memory for.
     lose_power(scenario, node, must_reboot=node is scenario.nodes[0])
-    losses = ["disk", "disk", "no file", "terms", "wal_commit"] + [
-        "writes"
-    ] * 5 * node.has_snapshot()
+    losses = ["disk", "disk", "no file", "terms", "wal_commit"]
+    losses += ["writes"] * (5 if node.has_snapshot() else 0)
     loss = scenario.random.choice(losses)
     loses_witness = loss == "no file" or scenario.random.random() < 0.4
     log_event(f"  {node.name} loses {loss}; loses_witness={loses_witness}")

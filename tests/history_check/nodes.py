@@ -13,7 +13,7 @@ from harness.server import Server
 from history_check.workload import PAGE_COUNT
 
 
-def choose_options(generator, has_fault_disk):
+def choose_options(generator, has_fault_disk, is_group):
     options = {
         "io_backend": generator.choice(["io_uring", "io_uring", "aio"]),
         "barrier_mode": generator.choice(["concurrent", "blocking"]),
@@ -21,6 +21,8 @@ def choose_options(generator, has_fault_disk):
     }
     if has_fault_disk:
         options["shared_flush"] = generator.choice(["on", "on", "off"])
+    if not is_group:  # A member's disk is replaced as one directory.
+        options["has_log_directory"] = generator.random() < 0.3
     return options
 
 
@@ -36,6 +38,8 @@ class Node(Server):
         self._snapshot_directory = directory / "snapshot"
         if options.get("shared_flush") == "on":
             self.file_system.share_flushes()
+        if options.pop("has_log_directory", False):
+            options["wal_dir"] = root / "data-log"
         defaults = {
             "data_dir": root / "data",
             "state_dir": root / "state",
@@ -89,7 +93,7 @@ class Node(Server):
             self._snapshot_directory.rename(self._backing_root / "data")
 
     def remove_file(self, name):
-        (self._backing_root / "data" / name).unlink()
+        (self._backing_root / "data" / name).unlink(missing_ok=True)
 
     def remove_state_directory(self):
         self.remove_host_witness()

@@ -9,6 +9,7 @@ from harness.pages import MIB, PAGE_SIZE_BYTES, make_key, split_batches
 from history_check.record import Outcome
 from history_check.workload import (
     ATOMIC_SETS,
+    COLD_PAGES,
     HOT_PAGES,
     PAGE_COUNT,
     SHARED_PAGES,
@@ -214,13 +215,15 @@ class BulkClient(RespClient):
     def send_requests(self):
         draw = self.random.random()
         first_page = self.random.randrange(len(SHARED_PAGES) - 1024)
-        if draw < 0.5:
+        if draw < 0.02:
+            self.write_pages(self.random.sample(COLD_PAGES, 32))
+        elif draw < 0.5:
             self.write_pages(self.random.sample(SHARED_PAGES, self.random.randint(1, 160)))
         elif draw < 0.7:
             page_count = self.random.randint(1, 1024 if draw < 0.52 else 100)
             self.write_pages(list(range(first_page, first_page + page_count)))
         elif draw < 0.85:
-            self.read_pages(self.random.sample(SHARED_PAGES, 64))
+            self.read_pages(self.random.sample(range(PAGE_COUNT), 64))
         elif draw < 0.995:
             command = "PAGE.SCAN", "main", first_page, 100
             self.read_pages(range(first_page, first_page + 100), command)

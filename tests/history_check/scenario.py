@@ -69,7 +69,8 @@ class Scenario:
         return [
             name
             for name, fault in FAULTS.items()
-            if (self._is_group or not fault.needs_group)
+            if fault.is_default
+            and (self._is_group or not fault.needs_group)
             and (self._has_fault_disk or not fault.needs_fault_disk)
         ]
 
@@ -99,7 +100,13 @@ class Scenario:
                 records.append(self._begin_fault(name, FAULTS[name], node))
                 stack.enter_context(FAULTS[name].inject(self, node))
                 time.sleep(self.random.uniform(0, self.random.choice([0.2, 1, 2.5])))
-            if len(nodes) == 3 and len(faults) == 1 and faults[0].is_minority and self._was_in_sync:
+            has_spare_member = len(nodes) > int(self._server_options.get("min_copies", 2))
+            if (
+                has_spare_member
+                and self._was_in_sync
+                and len(faults) == 1
+                and faults[0].is_minority
+            ):
                 self.wait_for_write()
         self.wait_for_write()
         if any(fault.is_outage or fault.is_minority for fault in faults):
@@ -182,7 +189,8 @@ class Scenario:
         self.cluster = stack.enter_context(contextlib.closing(cluster))
         self.nodes = cluster.nodes
         for index in range(self._member_count):
-            options = choose_options(self.random, self._has_fault_disk) | self._server_options
+            options = choose_options(self.random, self._has_fault_disk, self._is_group)
+            options |= self._server_options
             log_event(f"node{index} has {options}")
             cluster.add_node(command_prefix=cgroup.command_prefix if index == 0 else (), **options)
         cluster.start_nodes()

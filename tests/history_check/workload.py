@@ -8,7 +8,8 @@ from harness.pages import MIB, PAGE_SIZE_BYTES, ZERO_PAGE
 
 PAGE_COUNT = 12288  # More than the smallest pool holds.
 HOT_PAGES = range(16)
-SHARED_PAGES = range(11776)
+SHARED_PAGES = range(9216)
+COLD_PAGES = range(9216, 11776)  # They keep a version through many checkpoints and faults.
 # Every write covers a whole set, so a snapshot has one write_id in all of its pages.
 ATOMIC_SETS = [list(range(first, first + 4)) for first in range(11776, 11808, 4)]
 LOCKED_PAGE = 11808  # Only the holder of a lock writes it.
