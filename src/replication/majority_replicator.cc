@@ -35,30 +35,32 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
     const LogEnd& confirmed = stored.record.confirmed;
     const bool is_copying = log_.get_history().is_copying != 0;
     // Without its terms, a primary could not tell which batches of the others it lacks.
-    const bool has_terms =
-        log_.get_history().terms.find_term(stored.log_rank.end_lsn).term == stored.log_rank.term;
+    const TermStart last_term = log_.get_history().terms.find_term(stored.log_rank.end_lsn);
+    const bool has_terms = last_term.term == stored.log_rank.term;
     const auto make_ballot = [](const VoterState& voter) {
       return consensus::Ballot{voter.directory_id, voter.term, voter.voted_id};
     };
-    return {.group_id = identity_->configuration.group_id,
-            .has_own_volumes = identity_->has_own_volumes,
-            .ballot = make_ballot(stored.record.voter),
-            .requested_ballot = make_ballot(requested_voter_),
-            .rank = confirmed.get_rank(),
-            .log_rank = is_copying ? MemberRank() : stored.log_rank,
-            .record = confirmed.group.record,
-            .record_term = confirmed.group.term,
-            .record_lsn = confirmed.group.lsn,
-            .confirmed_lsn = stored.log_rank.end_lsn,
-            .committed_lsn = member_.committed_lsn.load(),
-            .published_lsn = log_.get_end_lsn(),
-            .is_copying = is_copying,
-            .is_complete = !is_copying && has_terms && stored.log_rank == confirmed.get_rank(),
-            .is_settled = is_settled,
-            .has_failed = log_.has_failed(),
-            .is_stuck = log_.is_stuck(context_.now) || stall_detector_.is_stalled(context_.now),
-            .has_log_space = log_.has_space(),
-            .has_unapplied_commits = context_.now - publication_time_ >= kDiskStallTimeout};
+    return {
+        .group_id = identity_->configuration.group_id,
+        .has_own_volumes = identity_->has_own_volumes,
+        .ballot = make_ballot(stored.record.voter),
+        .requested_ballot = make_ballot(requested_voter_),
+        .rank = confirmed.get_rank(),
+        .log_rank = is_copying ? MemberRank() : stored.log_rank,
+        .record = confirmed.group.record,
+        .record_term = confirmed.group.term,
+        .record_lsn = confirmed.group.lsn,
+        .confirmed_lsn = stored.log_rank.end_lsn,
+        .committed_lsn = member_.committed_lsn.load(),
+        .published_lsn = log_.get_end_lsn(),
+        .has_own_last_term = static_cast<std::uint32_t>(last_term.primary_id) == directory_hash_,
+        .is_copying = is_copying,
+        .is_complete = !is_copying && has_terms && stored.log_rank == confirmed.get_rank(),
+        .is_settled = is_settled,
+        .has_failed = log_.has_failed(),
+        .is_stuck = log_.is_stuck(context_.now) || stall_detector_.is_stalled(context_.now),
+        .has_log_space = log_.has_space(),
+        .has_unapplied_commits = context_.now - publication_time_ >= kDiskStallTimeout};
   }
 
   void store_ballot(const consensus::Ballot& ballot) override {
@@ -224,6 +226,7 @@ class MajorityReplicator final : public ReplicatorBase, public consensus::Replic
   }
 
   MemberState& member_ = shared_.header->member;
+  const std::uint32_t directory_hash_ = static_cast<std::uint32_t>(context_.compute_primary_id());
   bool may_create_group_;
   std::unique_ptr<ConfigurationStore> store_;
   VoterState requested_voter_ = member_.requested_voter.load();

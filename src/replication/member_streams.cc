@@ -1,6 +1,5 @@
 #include "replication/member_streams.h"
 
-#include "base/checksum.h"
 #include "base/log.h"
 
 namespace pagepool {
@@ -118,15 +117,6 @@ void MemberStreams::drop_logged_batches() {
       logged_lsn = std::min(logged_lsn, member.session->get_logged_lsn());
   }
   recent_->drop_batches(logged_lsn);
-}
-
-// Members whose directories are copies of each other have the same instance id, and a restored
-// directory repeats its start epochs.
-std::uint64_t MemberStreams::compute_primary_id() const {
-  const InstanceConfig& config = context_.shared.get_config();
-  return std::uint64_t{config.start_token} << 32 |
-         compute_crc32c(std::as_bytes(std::span(context_.identity.address)),
-                        compute_crc32c(get_record_bytes(config.instance_id)));
 }
 
 MemberProgress MemberStreams::get_progress(const MemberAddress& address) const {

@@ -38,8 +38,6 @@ class MemberStreams {
   void send_messages(std::size_t preallocation_count);
   // Requires `recent_`.
   void drop_logged_batches();
-  // Returns TermStart::primary_id.
-  [[nodiscard]] std::uint64_t compute_primary_id() const;
 
   StreamContext& context_;
   StreamState& stream_;

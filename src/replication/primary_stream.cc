@@ -72,7 +72,7 @@ void PrimaryStream::begin_term() {
     if (std::exchange(history.is_copying, 0) != 0) history.terms = {};
     if (orders_.term >= log.get_rank().term + kMinForcedIncrement && !orders_.has_complete_log)
       history.first_lsn = forced_move_.choose_forced_lsn();
-    history.terms.append_term({orders_.term, compute_primary_id(), log.get_end_lsn()});
+    history.terms.append_term({orders_.term, context_.compute_primary_id(), log.get_end_lsn()});
     log.store_own_history(history);
     has_appended_term_ = true;
   }

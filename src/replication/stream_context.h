@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "access/page_reader.h"
+#include "base/checksum.h"
 #include "replication/member_log.h"
 #include "replication/peer_connection.h"
 #include "replication/replicator.h"
@@ -20,6 +21,16 @@ struct StreamContext {
   // For a BackgroundTask, which may outlive whatever started it.
   [[nodiscard]] std::function<void()> make_wake_function() const {
     return [&waker = waker] { waker.wake_service(ServiceId::kReplicator); };
+  }
+
+  // Returns TermStart::primary_id, whose lower half is the same in each start. Members whose
+  // directories are copies of each other have the same instance id, and a restored directory
+  // repeats its start epochs.
+  [[nodiscard]] std::uint64_t compute_primary_id() const {
+    const InstanceConfig& config = shared.get_config();
+    return std::uint64_t{config.start_token} << 32 |
+           compute_crc32c(std::as_bytes(std::span(identity.address)),
+                          compute_crc32c(get_record_bytes(config.instance_id)));
   }
 
   // `term` is as in PeerHello.

@@ -69,7 +69,7 @@ void TermStream::begin_term() {
     TermHistory history = log.get_history();
     if (history.terms.terms.back().term == term_) return;
     if (orders_.needs_new_versions) history.first_lsn = forced_move_.choose_forced_lsn();
-    history.terms.append_term({term_, compute_primary_id(), end_lsn});
+    history.terms.append_term({term_, context_.compute_primary_id(), end_lsn});
     log.store_own_history(history);
   } else if (const Lsn first_lsn = log.get_history().first_lsn;
              orders_.needs_new_versions && end_lsn < first_lsn) {

@@ -37,6 +37,7 @@ struct Disk {
   Log log;
   std::size_t committed_count = 0;
   bool is_copying = false;
+  Term own_term = 0;  // The last one whose record this directory has appended as the primary.
 };
 
 struct Witness {

@@ -96,6 +96,7 @@ ReplicaState Host::load_state() {
       .confirmed_lsn = disk.log.size() + 1,
       .committed_lsn = committed_count_ + 1,
       .published_lsn = published_count_ + 1,
+      .has_own_last_term = disk.own_term == confirmed.group.term,
       .is_copying = disk.is_copying,
       .is_complete = !disk.is_copying && confirmed.lsn == disk.log.size() + 1 &&
                      confirmed.group.term == (disk.log.empty() ? 0 : disk.log.back().group->term),
@@ -159,9 +160,13 @@ void Host::commit_log(Lsn committed_lsn, Lsn acknowledged_lsn) {
   const std::size_t copy_count = std::ranges::count_if(group_.hosts, [&](const Host& host) {
     return host.disk.is_copying || has_prefix(host.disk.log, log_, published_count_);
   });
-  const std::size_t voter_count = disk.log.back().group->record.member_count;
+  const GroupRecord& record = disk.log.back().group->record;
+  if (record.member_count < group_.min_copy_count && !is_forced_list(record)) {
+    require(!is_serving(), "a primary serves with too few voters");
+    return;  // No client learns of these batches.
+  }
   require(copy_count + (group_.has_lost_disk ? 1 : 0) >=
-              std::min<std::size_t>(group_.min_copy_count, voter_count),
+              std::min<std::size_t>(group_.min_copy_count, record.member_count),
           "a write has too few copies");
   copy_prefix(log_, published_count_, group_.acknowledged_log);
   group_.acknowledgement_times_.resize(group_.acknowledged_log.size(), group_.now);
@@ -242,6 +247,8 @@ void Host::sync_disk() {
   copy_prefix(log_, std::min(synced_count_, log_.size()), disk.log);
   disk.committed_count = std::min(committed_count_, disk.log.size());
   disk.group_id = requested_group_id_;
+  if (!disk.log.empty() && disk.log.back().group->record.primary_id == disk.ballot.id)
+    disk.own_term = disk.log.back().group->term;
   witness->ballot = disk.ballot = requested_ballot_;
   if (const LogEnd end = get_confirmed_end(); end.get_rank() > witness->confirmed.get_rank())
     witness->confirmed = end;

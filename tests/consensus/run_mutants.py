@@ -121,12 +121,8 @@ MUTANTS = {
     ),
     "takeover_of_uncommitted_list": ("claims.cc", "list_id && is_list_committed())", "list_id)"),
     "takeover_is_not_repeatable": ("claims.cc", "if (!owns_key() && !(", "if (!("),
-    "comparison_of_uncommitted_list": (
-        "claims.cc",
-        "if (!is_committed) return",
-        "if (false) return",
-    ),
     "pair_compares_with_stale_key": ("claims.cc", " && addresses.size() >= 3", ""),
+    "any_copy_compares_for_a_sole_voter": ("claims.cc", "!local_.has_own_last_term", "false"),
     "force_ignores_running_members": (
         "claims.cc",
         "peer.heartbeat.log_rank > local_.log_rank",

@@ -190,6 +190,63 @@ TEST_P(ScenarioTest, SurvivorOfAPairTakesOverWithASpare) {
   EXPECT_TRUE(wait_for_writes());
 }
 
+TEST_P(ScenarioTest, SurvivorRepeatsATakeoverThatACrashHasInterrupted) {
+  start_group(1, 2);
+  const std::uint64_t revision = group_->etcd_value.revision;
+  get_host(0).lose_power();
+  get_host(1).sync_time = 100ms;
+  ASSERT_TRUE(group_->run_until([&] { return group_->etcd_value.revision != revision; }));
+  replace_disk(1, get_host(1).disk);
+  EXPECT_TRUE(wait_for_writes());
+}
+
+TEST_P(ScenarioTest, PairDoesNotCompareItsLogsWithARestoredKey) {
+  start_group(2, 2);
+  const Disk old_disk = get_host(0).disk;
+  const StoredValue old_key = group_->etcd_value;
+  get_host(1).stall_end_time = group_->now + 20s;
+  group_->write_probability = 0;
+  get_host(2).start_instance();
+  ASSERT_TRUE(group_->run_until([&] { return get_host(2).get_voters().size() == 3; }));
+  group_->write_probability = 0.05;
+  ASSERT_TRUE(wait_for_writes());
+  get_host(2).lose_power();
+  get_host(0).witness.reset();
+  replace_disk(0, old_disk);
+  replace_disk(1, get_host(1).disk);
+  get_host(1).stall_end_time = {};
+  group_->restore_etcd(old_key);
+  expect_no_primary();
+}
+
+TEST_P(ScenarioTest, ReturningPartnerDoesNotWaitForTheCopyToASpare) {
+  start_group(2, 2);
+  get_host(0).lose_power();
+  get_host(3).start_instance();
+  ASSERT_TRUE(group_->run_until([&] { return get_host(1).get_status().term == 2; }));
+  get_host(3).stall_end_time = group_->now + 60s;
+  group_->run_for(1s);
+  get_host(0).start_instance();
+  EXPECT_TRUE(wait_for_writes());
+}
+
+TEST_P(ScenarioTest, OnlyTheDirectoryOfASoleVoterServesAtItsAddress) {
+  start_group(1, 2);
+  get_host(1).is_restarting = true;
+  ASSERT_TRUE(group_->run_until([&] { return get_host(1).get_voters().size() == 1; }));
+  group_->run_for(100ms);
+  get_host(1).lose_power();
+  ASSERT_TRUE(wait_for_writes());
+  get_host(0).lose_power();
+  get_host(1).address = get_host(0).address;
+  get_host(1).start_instance();
+  expect_no_primary();
+  get_host(1).lose_power();
+  get_host(0).witness.reset();
+  get_host(0).start_instance();
+  EXPECT_TRUE(wait_for_writes());
+}
+
 TEST_P(ScenarioTest, WithOneCopyTheGroupShrinksToItsLastMember) {
   start_group(1);
   get_host(2).lose_power();
@@ -260,6 +317,24 @@ TEST_P(ScenarioTest, ForcedPromotionBarsTheOthers) {
     expect_no_primary();
   }
   get_host(0).start_instance();
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_P(ScenarioTest, ForcedPromotionOutranksTheTermsThatItsMemberHasMissed) {
+  start_group();
+  group_->allows_forced_loss = true;
+  get_host(2).lose_power();
+  for (const std::size_t index : {1, 0, 1}) {
+    get_host(index).request_promotion(/*is_forced=*/false);
+    ASSERT_TRUE(group_->run_until([&] { return get_host(index).is_serving(); }));
+  }
+  get_host(0).lose_power();
+  get_host(1).lose_power();
+  get_host(2).start_instance();
+  get_host(2).request_promotion(/*is_forced=*/true);
+  ASSERT_TRUE(group_->run_until([&] { return get_host(2).is_serving(); }));
+  get_host(0).start_instance();
+  get_host(1).start_instance();
   EXPECT_TRUE(wait_until_healthy());
 }
 

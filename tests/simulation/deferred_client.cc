@@ -111,8 +111,10 @@ class DeferredClient {
       // A lost write is usually overwritten before any read could miss it.
       for (const WriteId write_id : own_writes_) {
         SIMULATION_REQUIRE(
-            !history_.allows_failover || history_.get_write(write_id).host_indexes.size() > 1,
-            "P1: write {} was flushed, but only one member has logged it", write_id);
+            !history_.allows_failover ||
+                history_.get_write(write_id).host_indexes.size() >= history_.min_copy_count,
+            "P1: write {} was flushed, but fewer than {} members have logged it", write_id,
+            history_.min_copy_count);
       }
     }
     own_writes_.clear();

@@ -48,6 +48,7 @@ class GroupScenario {
  public:
   void run() {
     workload_.history.allows_failover = true;
+    workload_.history.min_copy_count = min_copy_count_;
     if (!restores_etcd_) network_.etcd_uptime = 24h;  // It then never restarts.
     if (scheduler_.draw_boolean(0.3)) {
       for (const Host& host : hosts_)
@@ -236,7 +237,7 @@ class GroupScenario {
       if (restores_etcd_ && scheduler_.draw_boolean(0.5)) {
         network_.etcd_value = scheduler_.draw_boolean(0.5) ? etcd_snapshot_ : StoredValue();
         ++network_.etcd_cluster_id;
-      } else if (!std::exchange(has_lost_disk_, true)) {
+      } else if (min_copy_count_ != 1 && !std::exchange(has_lost_disk_, true)) {
         lose_data_or_witness(host);
       }
     } else if (restores_etcd_) {
@@ -329,6 +330,7 @@ class GroupScenario {
         GroupOptions{
             .name = "group",
             .advertised_address = {.host = "host", .port = static_cast<std::uint16_t>(host.index)},
+            .min_copy_count = min_copy_count_,
             .may_create_group = host.index == 0 && host.servers.empty()});
   }
 
@@ -439,6 +441,8 @@ class GroupScenario {
   Network& network_ = get_network();
   InstanceConfig config_ = draw_config(scheduler_);
   const bool has_majority_commits_ = config_.has_feature(TestFeature::kMajority);
+  const std::uint64_t min_copy_count_ =
+      has_majority_commits_ ? scheduler_.draw_element({2, 2, 1, 3}) : 2;
   Workload workload_;
   std::array<Host, kHostCount> hosts_{{{0}, {1}, {2}}};
   StoredValue etcd_snapshot_;

@@ -109,6 +109,7 @@ class HistoryChecker {
 
   bool allows_io_errors = false;
   bool allows_failover = false;
+  std::size_t min_copy_count = 2;  // Of a group.
 
  private:
   struct PageHistory {

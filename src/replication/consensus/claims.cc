@@ -36,39 +36,32 @@ bool Consensus::may_need_claim() const {
 }
 
 // Until it could serve, a founder logs nothing, and so can still join another group.
-VoterList Consensus::plan_founding_claim() const {
+bool Consensus::should_claim_first_term() const {
   const std::uint32_t peer_count = std::ranges::count_if(
       peers_, [this](const PeerEntry& entry) { return is_reachable(entry.second); });
-  if (has_list() || !owns_key() || 1 + peer_count < state_.min_copy_count) return {};
-  return {{ballot_.id, own_address_}};
+  return owns_key() && 1 + peer_count >= state_.min_copy_count;
 }
 
-VoterList Consensus::plan_takeover() const {
-  if (voters_.size() != 2 || !is_voter(local_.record, ballot_.id) || !is_key_current()) return {};
+// The survivor commits alone, so that whichever member catches up first can become its partner. It
+// serves only once the list has --min-copies voters again.
+bool Consensus::should_take_over() const {
+  if (voters_.size() != 2 || !is_voter(local_.record, ballot_.id) || !is_key_current())
+    return false;
   if (!owns_key() && !(key_.get_key()->list_id == local_.record.list_id && is_list_committed()))
-    return {};
-  const Voter self{ballot_.id, own_address_};
-  const PeerEntry* partner = find_peer(voters_[voters_[0].id == self.id ? 1 : 0].id);
-  if (partner != nullptr && !has_elapsed(partner->second.receive_time, kGracePeriod) &&
-      !has_elapsed(partner->second.echoed_time, kGracePeriod)) {
+    return false;
+  const PeerEntry* partner = find_peer(voters_[voters_[0].id == ballot_.id ? 1 : 0].id);
+  if (partner != nullptr && !has_elapsed(partner->second.echoed_time, kGracePeriod)) {
     // An election comes first. It fails if the partner's witness is ahead, or its disk stalls.
-    const MemberReport& report = partner->second.get_report();
-    if (is_primary() || !has_elapsed(search_start_time_, 2 * kGracePeriod)) return {};
-    if (report.is_healthy && report.ballot.term == ballot_.term)
-      return {self, {partner->second.get_id(), partner->first}};
+    if (is_primary() || !has_elapsed(search_start_time_, 2 * kGracePeriod)) return false;
   } else if (partner != nullptr && inputs_.now < partner->second.restart_deadline) {
-    return {};
+    return false;
   }
-  const PeerEntry* spare = nullptr;
-  for (const PeerEntry& entry : peers_) {
-    if (&entry != partner && is_reachable(entry.second) && entry.second.get_report().is_healthy &&
-        (spare == nullptr || entry.second.heartbeat.rank > spare->second.heartbeat.rank)) {
-      spare = &entry;
-    }
-  }
-  if (state_.min_copy_count == 1) return {self};
-  if (spare == nullptr) return {};
-  return {self, {spare->second.get_id(), spare->first}};
+  // Without a member to serve with, it would only keep the partner from taking over.
+  return state_.min_copy_count == 1 || std::ranges::any_of(peers_, [this](const PeerEntry& entry) {
+           const MemberReport& report = entry.second.get_report();
+           return is_reachable(entry.second) && report.is_healthy &&
+                  report.ballot.term == ballot_.term;
+         });
 }
 
 bool Consensus::has_lost_majority_of_ids() const {
@@ -83,23 +76,33 @@ bool Consensus::has_lost_majority_of_ids() const {
 std::string Consensus::find_comparison_obstacle() const {
   if (std::ranges::count(voters_, own_address_, &Voter::address) == 0)
     return "this member's address is not in the list";
+  for (const auto& [address, peer] : peers_) {
+    if (is_reachable(peer) && peer.heartbeat.rank > local_.rank)
+      return fmt::format("{} has a newer log", address);
+  }
   std::set<std::string_view> addresses;
   std::uint32_t empty_count = 0;
   bool is_committed = is_list_committed();
   for (const Voter& voter : voters_) {
     if (!addresses.insert(voter.address).second || voter.address == own_address_) continue;
     const Peer& peer = peers_.at(voter.address);
-    if (peer.heartbeat.rank > local_.rank) return fmt::format("{} has a newer log", voter.address);
     empty_count += peer.heartbeat.rank.term == 0 ? 1 : 0;
     is_committed |=
         peer.get_report().is_list_committed && peer.get_report().list_id == local_.record.list_id;
   }
+  // Nobody else answers for such a list, and any copy of the log has it.
+  if (addresses.size() == 1 && !local_.has_own_last_term)
+    return "this directory is not the one with which this address last served";
   if (empty_count >= 2) return "two members are empty, and may have had the only copies of a write";
   if (owns_key()) return "";
   if (!is_committed) return "no member knows that the last change of the list has committed";
   if (is_key_current())
     return key_.get_key()->list_id == local_.record.list_id ? "" : "the key has another list";
   return may_overwrite_key() && addresses.size() >= 3 ? "" : "the key is missing or outdated";
+}
+
+bool Consensus::should_compare_logs() const {
+  return has_lost_majority_of_ids() && find_comparison_obstacle().empty();
 }
 
 // A claim raises the term, which deposes any primary. So it must not start in vain.
@@ -121,10 +124,8 @@ bool Consensus::start_claim() {
       !has_elapsed(resume_time_, kMemberTimeout)) {
     return false;
   }
-  VoterList voters = has_list() ? plan_takeover() : plan_founding_claim();
-  const bool needs_comparison =
-      voters.empty() && has_lost_majority_of_ids() && find_comparison_obstacle().empty();
-  if (voters.empty() && !needs_comparison) return false;
+  const bool needs_comparison = !(has_list() ? should_take_over() : should_claim_first_term());
+  if (needs_comparison && !should_compare_logs()) return false;
   if (!primary_address_.empty()) become_follower();
   if (!local_.is_settled) return false;
 
@@ -133,7 +134,7 @@ bool Consensus::start_claim() {
   claimed_key_ = key_.get_key() != nullptr ? std::optional(*key_.get_key()) : std::nullopt;
   claimed_stale_key_ = key_.is_stale();
   if (!needs_comparison) {
-    prepare_claim(voters);
+    prepare_claim({{ballot_.id, own_address_}});
   } else if (log_warning("comparing all logs, because a majority of the voters has new ids");
              is_voter(local_.record, ballot_.id)) {
     ballot_.vote = ballot_.id = draw_id();
@@ -143,7 +144,9 @@ bool Consensus::start_claim() {
 
 void Consensus::prepare_claim(const VoterList& voters) {
   proposal_ = make_term_record();
-  set_voters(*proposal_, voters, draw_id());
+  if (role_ == MemberRole::kForcing) proposal_->forced_term = ballot_.term;
+  set_voters(*proposal_, voters,
+             draw_list_id(*proposal_, role_ == MemberRole::kForcing || is_forced_list(*proposal_)));
   log_info("claiming term {} with the voters {}", ballot_.term, describe_voters(voters));
 }
 
@@ -257,7 +260,6 @@ bool Consensus::start_forced_promotion() {
   const Term known_term = std::max(ballot_.term, get_known_forced_term());
   stand_for_term(MemberRole::kForcing, std::max(known_term + kMinForcedIncrement, unix_time_us));
   prepare_claim({{ballot_.id, own_address_}});
-  proposal_->forced_term = ballot_.term;
   return true;
 }
 

@@ -335,6 +335,11 @@ DirectoryId Consensus::draw_id() {
   return std::bit_cast<DirectoryId>(std::array{random_() | 1, random_()});
 }
 
+MemberListId Consensus::draw_list_id(const GroupRecord& record, bool is_forced) {
+  return is_forced ? std::bit_cast<MemberListId>(std::array{record.forced_term, random_()})
+                   : draw_id();
+}
+
 Duration Consensus::draw_delay(Duration min_delay) {
   return min_delay + Duration(random_() % min_delay.count());
 }

@@ -119,6 +119,7 @@ class Consensus {
   [[nodiscard]] bool is_admitted() const;
   [[nodiscard]] bool is_list_committed() const;
   [[nodiscard]] DirectoryId draw_id();
+  [[nodiscard]] MemberListId draw_list_id(const GroupRecord& record, bool is_forced);
   [[nodiscard]] Duration draw_delay(Duration min_delay);
   void apply_decisions();
   void send_key_request();
@@ -148,9 +149,9 @@ class Consensus {
   [[nodiscard]] bool owns_key() const;
   void found_group();
   [[nodiscard]] bool may_need_claim() const;
-  // Each returns the new list, or an empty one.
-  [[nodiscard]] VoterList plan_founding_claim() const;
-  [[nodiscard]] VoterList plan_takeover() const;
+  [[nodiscard]] bool should_claim_first_term() const;
+  [[nodiscard]] bool should_take_over() const;
+  [[nodiscard]] bool should_compare_logs() const;
   // Returns what forbids a comparison, or "".
   [[nodiscard]] std::string find_comparison_obstacle() const;
   [[nodiscard]] bool has_lost_majority_of_ids() const;
@@ -205,6 +206,7 @@ class Consensus {
   [[nodiscard]] bool may_write_key() const;
   // Returns since when that voter has not been in sync.
   [[nodiscard]] BootTime get_in_sync_time(const Voter& voter) const;
+  // Each returns the new list, or an empty one.
   [[nodiscard]] VoterList plan_address_change() const;
   [[nodiscard]] VoterList plan_removal() const;
   [[nodiscard]] VoterList plan_addition() const;

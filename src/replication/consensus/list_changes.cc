@@ -103,7 +103,9 @@ void Consensus::change_list() {
   if (!voters.empty() &&
       has_majority(voters, std::bind_front(&Consensus::is_responsive_voter, this))) {
     proposal_ = record_.record;
-    set_voters(*proposal_, voters, draw_id());
+    set_voters(*proposal_, voters,
+               draw_list_id(*proposal_,
+                            is_forced_list(*proposal_) && voters.size() < state_.min_copy_count));
     log_info("changing the group's voters to {}", describe_voters(voters));
   } else if (has_fenced_key_ && is_key_current() &&
              key_.get_key()->list_id == record_.record.list_id) {

@@ -56,12 +56,10 @@ void Consensus::run_primary() {
   }
   if (has_lease()) lease_time_ = inputs_.now;
   record_progress();
-  if (is_blocked() && has_recent_key() &&
-      (!plan_takeover().empty() ||
-       (has_lost_majority_of_ids() && find_comparison_obstacle().empty()))) {
+  if (is_blocked() && has_recent_key() && (should_take_over() || should_compare_logs())) {
     return release_term(ballot_.id);
   }
-  const bool is_alone_by_force = record_.record.forced_term != 0 && next_voters_.size() == 1;
+  const bool is_alone_by_force = is_forced_list(record_.record) && next_voters_.size() == 1;
   if (is_promotion_forced() && !is_alone_by_force && !is_serving_ &&
       has_elapsed(std::max(role_time_, resume_time_), kGracePeriod) && has_recent_key()) {
     release_term(ballot_.id);
@@ -148,7 +146,7 @@ bool Consensus::may_serve() const {
   if (state_.serving_term.load() == ballot_.term) return true;
   const std::optional<TermOpening> opening = replica_.get_term_opening();
   return opening && local_.published_lsn >= opening->end_lsn && has_committed_own_term() &&
-         (voters_.size() >= state_.min_copy_count || record_.record.forced_term != 0);
+         (voters_.size() >= state_.min_copy_count || is_forced_list(local_.record));
 }
 
 bool Consensus::is_blocked() const {

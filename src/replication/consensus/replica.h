@@ -38,6 +38,7 @@ struct ReplicaState {
   Lsn committed_lsn = 0;
   Lsn published_lsn = 0;
 
+  bool has_own_last_term = false;  // This directory was its primary, whatever its id was then.
   bool is_copying = false;
   bool is_complete = false;  // It is not being copied, and the witness is not ahead of the log.
   bool is_settled = false;   // Nothing is pending that would change the log.

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <bit>
+
 #include "base/check.h"
 
 namespace pagepool::consensus {
@@ -27,6 +30,11 @@ void set_voters(GroupRecord& record, const VoterList& voters, const MemberListId
 
 bool is_voter(const GroupRecord& record, const DirectoryId& id) {
   return std::ranges::count(record.get_members(), id, &ListedMember::directory_id) != 0;
+}
+
+bool is_forced_list(const GroupRecord& record) {
+  return record.forced_term != 0 &&
+         std::bit_cast<std::array<std::uint64_t, 2>>(record.list_id)[0] == record.forced_term;
 }
 
 std::string format_id(const DirectoryId& id) { return fmt::format("{:02x}", fmt::join(id, "")); }

@@ -28,6 +28,9 @@ inline constexpr std::size_t kTargetVoterCount = 3;
 // Gives `record` a new list.
 void set_voters(GroupRecord& record, const VoterList& voters, const MemberListId& list_id);
 [[nodiscard]] bool is_voter(const GroupRecord& record, const DirectoryId& id);
+// Whether the list may serve with fewer than --min-copies voters, because `promote --force` has
+// made it or a shorter predecessor. Its id then begins with the forced term.
+[[nodiscard]] bool is_forced_list(const GroupRecord& record);
 [[nodiscard]] std::string describe_voters(const VoterList& voters);
 [[nodiscard]] std::string format_id(const DirectoryId& id);
 
