@@ -20,6 +20,7 @@ constexpr std::uint64_t kMinRegrowthReserveBytes = 16 * kMiB;
 // See journal/decisions/metadata-memory.md.
 constexpr std::uint64_t kPrivateBytesPerProcess = 300 * kKiB;
 constexpr std::uint64_t kCheckpointTransferBytes = 24 * kMiB;
+constexpr std::uint64_t kMinJournalMemoryBytes = 26 * kMiB;  // With the reads of write-back.
 
 std::string describe_excluded_nodes(const MemoryLimits& limits) {
   if (limits.excluded_numa_nodes.empty()) return "";
@@ -66,8 +67,10 @@ std::uint64_t estimate_sort_memory(const InstanceConfig& config, std::uint64_t s
                                    std::uint64_t pool_bytes) {
   if (config.has_feature(TestFeature::kSegments)) {
     const StoreSettings settings{config.geometry, config.log_block_count, config.has_log_directory};
-    return subtract_saturating(compute_store_buffer_bytes(settings, pool_bytes),
-                               kCheckpointTransferBytes);
+    // Write-back holds two segments, and the journal its smallest limit.
+    return compute_store_buffer_bytes(settings, pool_bytes) +
+           2 * config.geometry.get_segment_size_bytes() + kMinJournalMemoryBytes -
+           kCheckpointTransferBytes;
   }
   return choose_run_size(config, segment_count, pool_bytes) * config.spare_segment_bytes * 3 / 2;
 }

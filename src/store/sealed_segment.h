@@ -21,10 +21,9 @@ struct SealedSegment {
                                                     std::vector<RecordEntry> records) {
   const StoreGeometry& geometry = context.get_geometry();
   SegmentEntry entry = context.segments.make_entry(segment, SegmentState::kData);
-  for (const RecordEntry& record : records) {
+  entry.age = tail_lsn;
+  for (const RecordEntry& record : records)
     entry.live_bytes += get_record_cost_bytes(geometry, record.get_location().get_size_bytes());
-    entry.age = std::max(entry.age, record.get_version().lsn);
-  }
   std::ranges::sort(records, {},
                     [](const RecordEntry& record) { return record.get_location().get_address(); });
   const TransferBuffer blocks = allocate_transfer_buffer(get_summary_size_bytes(records.size()));

@@ -5,11 +5,13 @@
 #include "base/failpoint.h"
 #include "platform/file_attributes.h"
 #include "storage/map/mirrored_item.h"
+#include "storage/reserve_file.h"
 
 namespace pagepool {
 namespace {
 
 constexpr Duration kAllocationRetryDelay = std::chrono::seconds(5);
+constexpr Duration kDiskSampleInterval = std::chrono::seconds(1);
 // The space of a short-lived volume serves the next one.
 constexpr Duration kRemovalDelay = std::chrono::milliseconds(200);
 
@@ -75,7 +77,24 @@ std::uint64_t StoreSizer::count_surplus_segments() const {
           subtract_saturating(segments.get_metadata_budget(), shares_.metadata_count));
 }
 
+// For the status. It also refills the file `reserve`.
+void StoreSizer::sample_disk_space() {
+  if (const std::optional<Status> result = disk_sample_task_.take_result(); result && *result)
+    context_.shared.header->spare.disk_free_bytes.store(disk_space_->free_bytes);
+  if (disk_sample_task_.is_pending() || get_time() < disk_sample_time_) return;
+  disk_sample_time_ = get_time() + kDiskSampleInterval;
+  disk_sample_task_.start(
+      [paths = context_.paths, space = disk_space_]() -> Status {
+        std::ignore = fill_reserve(paths);  // The next sample repeats it.
+        PAGEPOOL_ASSIGN(const File store, File::open_path(paths.get_store_path(0), O_PATH));
+        PAGEPOOL_ASSIGN(*space, store.get_disk_space());
+        return {};
+      },
+      context_.make_wake_function());
+}
+
 Duration StoreSizer::run_step() {
+  sample_disk_space();
   if (const std::optional<Status> result = task_.take_result()) {
     finish_task(*result);
     return Duration::zero();  // A volume operation may wait for it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -33,6 +34,7 @@ class StoreSizer {
   [[nodiscard]] std::uint64_t count_missing_segments() const;
   [[nodiscard]] std::vector<SegmentRange> list_absent_ranges(std::uint64_t max_count) const;
   [[nodiscard]] SegmentNumber get_end_segment() const;
+  void sample_disk_space();
   void start_allocation();
   void finish_allocation(const Status& result);
   void start_punch();
@@ -54,6 +56,9 @@ class StoreSizer {
   std::optional<Error> allocation_error_;
   TimePoint retry_time_;
   std::deque<SegmentNumber> allocated_segments_;  // They are absent until a commit.
+  BackgroundTask disk_sample_task_;
+  std::shared_ptr<DiskSpace> disk_space_ = std::make_shared<DiskSpace>();  // That task's result.
+  TimePoint disk_sample_time_;
   bool has_request_ = false;
   bool needs_punch_ = true;  // A predecessor may have left the space of absent segments.
 };

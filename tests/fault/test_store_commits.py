@@ -2,15 +2,17 @@
 
 import errno
 import os
+import random
 import signal
 
 import pytest
+import redis
 
 from fault.commit_cycles import STUCK_DURATION_MS
-from fault.disk_faults import flip_bit
+from fault.disk_faults import flip_bit, restart_with_empty_pool
 from fault.process_faults import wait_for_exit
 from harness.failpoints import Action, discover_failpoint_names
-from harness.pages import MIB, make_key, write_pages
+from harness.pages import MIB, PAGE_SIZE_BYTES, make_key, make_page, write_pages
 from harness.store import (
     SEGMENT_SIZE_BYTES,
     STORE_ENVIRONMENT,
@@ -215,6 +217,46 @@ def test_cleaner_finds_the_records_of_a_segment_without_a_summary(start_server):
     writer.check_pages_across_restart()
 
 
+@pytest.mark.parametrize("is_cached", [True, False])
+def test_sealing_by_copy_passes_a_damaged_record(start_server, tmp_path_factory, is_cached):
+    log_directory = tmp_path_factory.mktemp("log")
+    server = start_server(**STORE_OPTIONS, wal_dir=log_directory)
+    contents = [random.Random(size).randbytes(size) for size in (PAGE_SIZE_BYTES, 1000)]
+    pages = {make_key(index): data.ljust(PAGE_SIZE_BYTES) for index, data in enumerate(contents)}
+    server.connect().mset(pages)
+    if not is_cached:
+        restart_with_empty_pool(server)
+    log_bytes = (log_directory / "wal").read_bytes()
+    for data in contents:  # LZ4 keeps the random bytes of the second record.
+        flip_bit(log_directory / "wal", log_bytes.index(data[:100]))
+    server.execute_command("POOL.CHECKPOINT")
+    assert server.read_log().count("is damaged") == (0 if is_cached else 2)
+    restart_with_empty_pool(server)
+    replies = server.connect().mget(pages)
+    if is_cached:
+        assert replies == list(pages.values())
+    else:
+        assert [str(reply).split()[0] for reply in replies] == 2 * ["CORRUPT"]
+
+
+def test_replacement_ignores_an_unreadable_block_between_batches(file_system, start_server):
+    log_directory = file_system.mount_directory / "log"
+    server = start_server(**STORE_OPTIONS, wal_dir=log_directory)
+    client = server.connect()
+    page = b"compressible".ljust(PAGE_SIZE_BYTES)
+    client.mset({make_key(page_number): page for page_number in range(8)})
+    offset_bytes = (log_directory / "wal").read_bytes().index(b"compressible") + 4 * 4096
+    file_system.add_rule("read", "*/wal", "fail_at", offset_bytes, count=None)
+    rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
+    with pytest.raises(redis.ResponseError):
+        client.set(make_key(0), make_page(0))
+    rule.remove()
+    wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume")
+    server.kill()
+    discard_cached_pages(server)
+    assert server.start().connect().mget(map(make_key, range(8))) == 8 * [page]
+
+
 def test_checkpoint_seals_the_log(start_server, log_options):
     server = start_server(**STORE_OPTIONS, **log_options)
     client = server.connect()
@@ -227,5 +269,6 @@ def test_checkpoint_seals_the_log(start_server, log_options):
     wait_until(lambda: server.get_status()["store_live_bytes"] == 1000 * 8220, "the live bytes")
     status = server.get_status()
     assert status["dirty_bytes"] == 0
+    wait_until(lambda: server.get_status()["disk_available_bytes"], "the disk's free space")
     assert status["store_bytes"] == pytest.approx(count_allocated_bytes(server), rel=0.01)
     assert 1500 * 8192 < status["disk_written_bytes"] < 4 * 1500 * 8192

@@ -53,7 +53,7 @@ struct SegmentEntry {
   std::uint16_t is_fully_written = 0;  // 1 if every block has been written.
   std::uint32_t live_bytes = 0;        // A hint.
   std::uint32_t summary_checksum = 0;  // 0 if there is no summary.
-  // For kData the highest version; from kLeaves on, the sequence number of the last root that
+  // For kData the summary's tail_lsn; from kLeaves on, the sequence number of the last root that
   // added to the segment.
   std::uint64_t age = 0;
 };
