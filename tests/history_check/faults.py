@@ -129,8 +129,12 @@ def crash_node(scenario, node):
 
 
 @register_fault(is_outage=True, is_minority=True)
-def stop_node(_scenario, node):
-    node.stop(timeout_s=90)
+def stop_node(scenario, node):
+    node.process.terminate()
+    exit_code = node.process.wait(90)
+    # A primary that is cut off cannot commit its deferred writes, and must say so.
+    reports_loss = "deferred writes may be lost" in node.read_log().splitlines()[-1]
+    assert exit_code == (1 if reports_loss and len(scenario.nodes) > 1 else 0), exit_code
     yield
     node.start()
 
