@@ -8,8 +8,10 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness.pages import read_write_ids, write_pages
+from harness.pages import make_key, make_page, read_write_ids, write_pages
+from harness.server_log import wait_for_log
 from history_check.cluster import Cluster
+from history_check.links import ETCD
 
 # An election begins 1 s after a start, so a wrong one ends well within this time.
 OBSERVATION_DURATION_S = 3
@@ -118,4 +120,43 @@ def test_missing_term_history_discards_no_acknowledged_write(cluster, role):
         cluster.network.reset_connections()
     outdated.start()
     assert_no_stale_read(cluster)
+    assert_write_is_kept(cluster)
+
+
+def test_copy_that_is_no_voter_does_not_serve_at_the_address_of_the_only_voter(create_cluster):
+    cluster = create_cluster(2, min_copies=1)
+    voter, copy = cluster.nodes
+    voter.options["init"] = True
+    voter.start()
+    cluster.wait_for_service(lambda: read_page_0([voter]), "a primary")
+    write_pages(voter.connect(), [0], write_id=1)
+    with cluster.network.delay_links([(voter, ETCD)]):  # So it cannot add a voter.
+        copy.start()
+        wait_for_log(copy, "the copy from the primary is complete")
+        copy.stop()
+        write_pages(voter.connect(), [0], write_id=2)
+        voter.stop()
+        cluster.network.reset_connections()
+    copy.options["advertise"] = voter.options["advertise"]
+    copy.start()
+    assert_no_stale_read(cluster)
+
+
+def test_pair_serves_after_a_standby_with_a_longer_log_loses_its_commit_file(create_cluster):
+    cluster = create_cluster(2)
+    cluster.start_nodes()
+    primary, standby = cluster.wait_until_in_sync()
+    write_pages(primary.connect(), [0], write_id=2)
+    time.sleep(0.2)  # Both store the commit.
+    rule = primary.file_system.add_rule("write", "*/wal", "delay", 60_000, count=None)
+    connection = primary.connect().connection
+    connection.send_command(
+        "MSET", *(word for n in range(1, 9) for word in (make_key(n), make_page(n)))
+    )
+    time.sleep(0.15)
+    standby.cut_power(seed=0)
+    primary.file_system.cut_power(0)
+    rule.remove()
+    primary.cut_power(seed=0)
+    standby.remove_file("wal_commit")
     assert_write_is_kept(cluster)
