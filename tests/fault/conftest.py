@@ -73,6 +73,16 @@ def create_fuse_server(file_system, create_server, modes):
 
 
 @pytest.fixture
+def add_write_rule(file_system, request):
+    def add_rule(pattern, action, argument, count=None, **options):
+        rule = file_system.add_rule("write", pattern, action, argument, count, **options)
+        request.addfinalizer(rule.remove)
+        return rule
+
+    return add_rule
+
+
+@pytest.fixture
 def disk_size():
     return "512M"
 

@@ -1,6 +1,7 @@
 """Damage, kills and power losses with a packed log."""
 
 import os
+import signal
 
 import pytest
 import redis
@@ -17,7 +18,7 @@ from harness.log_file import (
     wait_for_idle_marker,
 )
 from harness.packed_log import PAGES, read_ring
-from harness.pages import PAGE_SIZE_BYTES, make_key, read_write_ids, write_pages
+from harness.pages import PAGE_SIZE_BYTES, make_key, make_page, read_write_ids, write_pages
 
 pytestmark = pytest.mark.usefixtures("packed_log")
 
@@ -115,6 +116,28 @@ def test_write_survives_the_kill_of_its_worker(start_server):
         write_pages(server.connect(), range(64), write_id)
         wait_for_exit(rule.wait_until_fired())
         assert read_write_ids(server.connect(), range(64)) == [write_id] * 64
+
+
+def test_version_without_a_record_is_not_evicted(start_server):
+    server = start_server(failpoints=True, pool_size="64MiB", workers=1, stall_timeout="60s")
+    other_pages = range(2, 12_000)  # They exceed the pool.
+    write_pages(server.connect(), other_pages)
+    (pid,) = server.get_pids("wal_writer")
+    os.kill(pid, signal.SIGSTOP)  # So the three writes share a batch.
+    client = server.connect()
+    for page_number, write_id in [(0, 1), (1, 1), (0, 2)]:
+        client.connection.send_command(
+            "SET", make_key(page_number), make_page(page_number, write_id)
+        )
+    server.execute_command("PING")
+    rule = server.failpoints.arm("wal_writer.during_publish", Action.STOP, skip_count=1)
+    os.kill(pid, signal.SIGCONT)
+    rule.wait_until_fired()
+    read_write_ids(server.connect(), other_pages)
+    assert read_write_ids(server.connect(), [0]) == [1]
+    os.kill(pid, signal.SIGCONT)
+    assert [client.connection.read_response() for _ in range(3)] == [b"OK"] * 3
+    assert read_write_ids(server.connect(), [0, 1]) == [2, 1]
 
 
 def test_power_losses_under_load(file_system, create_server, sampled_modes, fault_seed):

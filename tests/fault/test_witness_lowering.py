@@ -39,16 +39,6 @@ def server(start_server, options):
     return start_server(**options)
 
 
-@pytest.fixture
-def add_write_rule(file_system, request):
-    def add_rule(pattern, action, argument, count=None, **options):
-        rule = file_system.add_rule("write", pattern, action, argument, count, **options)
-        request.addfinalizer(rule.remove)
-        return rule
-
-    return add_rule
-
-
 def abandon_witnessed_batch(server, add_write_rule, inject_state_fault):
     """Returns the batch's LSN, the result of inject_state_fault(), which runs when the witness
     names the batch, and the rule that prevents the erasure."""

@@ -821,6 +821,26 @@ MUTANTS = {
         "",
     ),
     # The rules of spec/store_map.pml.
+    "store_without_segment_replacement": (
+        "wal/log_appender.cc",
+        "!slots_->try_replace_slots(first_lsn)",
+        "false",
+    ),
+    "store_without_log_writer_lock": (
+        "wal/slot_files.cc",
+        "segments_.open_for_writes(segment)",
+        "File::open_path(segments_.get_path(segment), O_RDWR | O_DIRECT)",
+    ),
+    "store_sync_covers_other_files": (
+        "wal/log_appender.cc",
+        "image.target.file_index == attempt.target.file_index",
+        "true",
+    ),
+    "store_leaks_frame_of_records": (
+        "wal/batch_publisher.cc",
+        "page.record.size_bytes != 0 && page.record.offset_bytes == 0",
+        "false",
+    ),
     "store_without_unloaded_entry": (
         "access/page_reader.cc",
         "if (is_loaded) return PageVersion{};",
