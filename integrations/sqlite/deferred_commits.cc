@@ -47,6 +47,7 @@ struct DeferredCommits::PublishedSnapshot {
   explicit PublishedSnapshot(ThreadHandle database_handle) : handle(std::move(database_handle)) {}
 
   const ThreadHandle handle;
+  std::atomic<bool> has_shared_cache = false;
   std::mutex mutex;
   DeferredCommitTable* table =
       nullptr;  // Null unless `snapshot` may have writes that are not durable.
@@ -84,6 +85,7 @@ void DeferredCommits::add_connection(sqlite3* const* current_connection) {
   const std::lock_guard guard(table_mutex);
   get_snapshot_table()[connection].insert(published_snapshot_);
   connections_.insert(connection);
+  if (connections_.size() > 1) published_snapshot_->has_shared_cache = true;
 }
 
 // Waiting for newer commits would let a continuous writer make SQLite repeat its lock call forever.
@@ -200,10 +202,23 @@ void DeferredCommits::report_loss_to_writers() noexcept {
 
 std::vector<std::shared_ptr<DeferredCommits::PublishedSnapshot>> DeferredCommits::list_snapshots(
     sqlite3* connection) {
-  const std::lock_guard guard(table_mutex);
-  const auto entry = get_snapshot_table().find(connection);
-  if (entry == get_snapshot_table().end()) return {};
-  return {entry->second.begin(), entry->second.end()};
+  std::vector<std::shared_ptr<PublishedSnapshot>> snapshots;
+  {
+    const std::lock_guard guard(table_mutex);
+    const auto entry = get_snapshot_table().find(connection);
+    if (entry == get_snapshot_table().end()) return {};
+    snapshots.assign(entry->second.begin(), entry->second.end());
+  }
+  // No call tells a shared cache that a connection has left it, and another can get its address.
+  std::erase_if(snapshots, [&](const std::shared_ptr<PublishedSnapshot>& published) {
+    const auto has_snapshot = [&](const AttachedFile& file) {
+      return file.database != nullptr &&
+             file.database->get_deferred_commits().published_snapshot_ == published;
+    };
+    return published->has_shared_cache && has_database_names() &&
+           std::ranges::none_of(list_attached_files(connection, SQLITE_TXN_NONE), has_snapshot);
+  });
+  return snapshots;
 }
 
 void DeferredCommits::require_published_snapshot(PublishedSnapshot& published,

@@ -409,6 +409,20 @@ def test_read_only_transaction_commits_no_lost_read(
         assert run_read_only_transaction(reader) == {1: 40}
 
 
+def test_new_connection_inherits_no_snapshot_of_a_shared_cache(
+    file_system, server, connect, writer
+):
+    """The allocator gives it the address of a connection that has left the cache."""
+    readers = [connect(f"{DEFERRED}&cache=shared") for _ in range(8)]
+    with lose_writes(file_system, server, "log failure"):
+        set_revision(writer, 2)
+        begin_without_waiting(readers.pop(), "items")
+    for reader in readers:
+        reader.close()
+    for version in range(2, 10):
+        connect("", name="other").execute(f"PRAGMA user_version = {version}")
+
+
 def test_exclusive_lock_extends_an_old_snapshot(file_system, server, connect, writer):
     set_revision(writer, 7)  # Its frames stay at the positions of the lost ones.
     writer.executescript("PRAGMA wal_checkpoint(RESTART); UPDATE items SET revision = 1")
