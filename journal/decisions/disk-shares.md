@@ -35,3 +35,18 @@ rate, that takes three times as long, up to 9 s. Most rules came from a failure,
 A longest period of 27 s gave a p99 of 8 to 16 ms in the model of a cgroup, against 12 to 14 ms in the worse seeds with 9 s. We did not keep it, because a disk that recovers stays limited for that long.
 
 **The cost.** A delay that is no queue still limits the busiest flows for a moment. In a model whose latency jumps between 0.2 and 8 ms at random, the longest backlog of a minute was under 0.3 s for four seeds of five, and 0.32 s for one.
+
+## Results
+
+`benchmarks/run T33` through the library, one run each. The light client's p99 is that of its median second; alone it is 0.3 ms for reads and 1.4 ms for writes.
+Its slowest requests, of 0.2 to 2.3 s, come before the capacity is known. † marks a shared host with a load average of 20 to 100.
+
+| Neighbor | Read p99, ms | Write p99, ms | 1,000 pages/s in all | 0.5.0†: read p99, write p99, pages |
+|---|---|---|---|---|
+| 100 random readers | 6.0 | 13 | 2.87 | 3,288; 3,221; 2.94 |
+| Four scans | 0.4 | 1.7 | 14.9 | |
+| Four writers of 128 pages | 90 | 164 | 10.2 | |
+| Four writers of 1,024 pages†, three runs | 197 to 654 | 310 to 688 | 9.9 to 10.9 | 5,704; 5,906; 11.8 |
+
+The first three rows precede the last changes to the writes' controller. **Writes miss the goal.** Checkpoints take the same bandwidth in bursts that no share covers, and a write of 8 MiB is
+most of a sample, so the capacity is known only to about 15%. Such a write also occupies this disk for 64 ms. The next attempt should use the segments, which write a bulk load once.
