@@ -25,6 +25,8 @@ headers, as recovery does, so its pages are not cached. The normal path is uncha
 
 - **No client writes beside a tail.** So no condition, repair or volume operation has to be checked against it, and it needs no index.
 - **A volume record** is logged like any batch. Once it is committed, the wal_writer asks the checkpointer to apply it.
+  The stored commit passes it only after the allocation, so that a start needs no space that the disk lacks. A member that
+  cannot allocate may discard committed batches for a copy, and then keeps its witness.
 - **A term is its group record.** The record has one block, so no filler precedes it, and a batch's term is that of the newest record.
   The lock epoch is that record's too.
 - **The gap follows the commit of the term's record.** Otherwise each failed term would take 16 MiB that no checkpoint can free.
@@ -53,11 +55,12 @@ headers, as recovery does, so its pages are not cached. The normal path is uncha
 - The first design stored a committed LSN that included unconfirmed batches. An I/O error erases those, and the next start is then refused.
 - Reporting the stored commit as the recovered LSN made attached handles take the member for a restored copy.
 - A standby throttled its stream by the progress of checkpoints in batches that only the rest of that stream could commit.
+- Refusing to move a log with a tail refused it for every standby of a busy group. The move copies the tail.
 - Failing a fence beside any tail failed it on each deposed primary. Only a serving one can be read before its tail is decided.
 
 ## Limits
 
 - The records are not read back. If another program's failed sync discards one, a power loss before the next can lose a vote.
 - The reserve of the log, 1/256 of it, bounds the terms that can fail in a row behind a tail that fills the rest.
-- A member that loses `wal_commit` has term 0, like an empty one. A move of the log is refused while it has a tail.
+- A member that loses `wal_commit` has term 0, like an empty one.
 - An unreadable header in the tail stops the member's publication until it can be read.

@@ -49,7 +49,8 @@ struct alignas(64) MemberState {
   // publishes and answers clients' requests only below the second, which is at most the first.
   alignas(64) Atomic<Lsn> committed_lsn;
   Atomic<Lsn> acknowledged_lsn;
-  // If not 0, the batches from this boundary on are discarded. It must be at least `committed_lsn`.
+  // If not 0, the batches from this boundary on are discarded, except those that are stored as
+  // committed. Below `committed_lsn` the witness keeps them, so the member becomes incomplete.
   // Requires LogSource::kStream, and that nothing is submitted until the wal_writer has stored 0.
   Atomic<Lsn> truncation_lsn;
   // Set it while a streamed batch cannot be submitted, for lack of frames or of channel capacity.

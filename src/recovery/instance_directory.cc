@@ -1,3 +1,4 @@
+#include "recovery/member_recovery.h"
 #include "recovery/instance_directory.h"
 
 #include <algorithm>
@@ -353,7 +354,9 @@ Status stage_log(const DataPaths& paths, InstanceRecord& record, ExistingLog exi
 
 Status commit_staged_log(StoppedInstance& instance) {
   Manifest& manifest = instance.manifest;
-  manifest.tail_lsn = std::max(manifest.tail_lsn, manifest.instance.epoch_start_lsn);
+  // A member's new log begins with its uncommitted batches, and its tail is stored already.
+  PAGEPOOL_ASSIGN(const auto member, load_member_record(instance.paths, manifest.instance));
+  if (!member) manifest.tail_lsn = std::max(manifest.tail_lsn, manifest.instance.epoch_start_lsn);
   PAGEPOOL_TRY(persist_log_tail(instance.paths, manifest.tail_lsn, manifest.spare));
   PAGEPOOL_FAILPOINT("log_replacement.after_tail");
   return install_staged_log(instance.paths);

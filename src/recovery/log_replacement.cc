@@ -13,7 +13,6 @@
 #include "recovery/staged_log.h"
 #include "recovery/start_history.h"
 #include "recovery/version_recovery.h"
-#include "storage/commit_file.h"
 #include "storage/durable_file.h"
 #include "storage/file_version.h"
 #include "storage/log_file.h"
@@ -40,29 +39,21 @@ Status checkpoint_volume(const DataPaths& paths, VolumeReader& reader, VolumeId 
   return rewrite_checksum_blocks(paths, files.checksums, volume_id, 0, versions.size(), versions);
 }
 
-// Returns the end of the log.
-Result<Lsn> checkpoint_log(const StoppedInstance& instance, Lsn committed_lsn = UINT64_MAX) {
+// Returns the log, whose batches are then in the volume files, except the uncommitted ones.
+Result<LogScan> checkpoint_log(const StoppedInstance& instance, Lsn committed_lsn = UINT64_MAX) {
   const auto& [paths, manifest] = instance;
   PAGEPOOL_ASSIGN(Catalog catalog, Catalog::open_read_only(paths, manifest.instance.instance_id));
   PrivateVersionTable table;
   PAGEPOOL_ASSIGN(VolumeReader reader, VolumeReader::create(paths, manifest));
-  PAGEPOOL_ASSIGN(
-      const LogScan log,
-      recover_versions(paths, manifest, catalog, reader.get_runs(), table, IoBackend::kAuto,
-                       /*unstored_repair_lsns=*/nullptr, committed_lsn));
-  if (!log.uncommitted_batches.empty()) {
-    return make_error(
-        ErrorCode::kBusy,
-        "cannot move the log '{}': its batches from lsn={} on may be uncommitted; start this "
-        "member with its previous --wal-dir, and stop it after a second without writes",
-        paths.get_log_path(), log.end_lsn);
-  }
+  PAGEPOOL_ASSIGN(LogScan log, recover_versions(paths, manifest, catalog, reader.get_runs(), table,
+                                                IoBackend::kAuto,
+                                                /*unstored_repair_lsns=*/nullptr, committed_lsn));
   persist_log_end(paths, manifest.instance.start_epoch, log);
   PAGEPOOL_TRY(VolumeStore::open(paths, catalog));
   for (const CatalogEntry& volume : catalog.list_volumes()) {
     PAGEPOOL_TRY(checkpoint_volume(paths, reader, volume.id, table.get_versions(volume)));
   }
-  return log.end_lsn;
+  return log;
 }
 
 Status discard_runs(StoppedInstance& instance) {
@@ -116,7 +107,8 @@ Status reset_spare_files(const DataPaths& paths) {
 }
 
 Status checkpoint_instance(StoppedInstance& instance) {
-  PAGEPOOL_ASSIGN(instance.manifest.tail_lsn, checkpoint_log(instance));
+  PAGEPOOL_ASSIGN(const LogScan log, checkpoint_log(instance));
+  instance.manifest.tail_lsn = log.end_lsn;
   return discard_runs(instance);
 }
 
@@ -145,21 +137,22 @@ Status allocate_unlogged_version(StoppedInstance& instance, std::uint64_t block_
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log,
                            std::uint64_t skipped_block_count,
-                           std::optional<SequencedMemberRecord> member) {
+                           const std::optional<MovedMemberLog>& member) {
   PAGEPOOL_TRY(discard_runs(instance));
 
   InstanceRecord& record = instance.manifest.instance;
   record.log_block_count = block_count;
   record.start_epoch += kReplacementEpochIncrement;
   record.epoch_start_lsn = instance.manifest.tail_lsn;
+  if (member && !member->uncommitted_batches.empty())
+    record.epoch_start_lsn = member->uncommitted_batches.back().header.next_lsn;
   instance.paths.log_directory = log_directory;
   PAGEPOOL_TRY(stage_log(instance.paths, record, existing_log));
   PAGEPOOL_TRY(write_empty_batches(get_staging_path(instance.paths.get_log_path()), record,
                                    skipped_block_count));
   if (member) {
-    member->epoch = record.start_epoch;
-    ++member->sequence;
-    PAGEPOOL_TRY(store_member_record(instance.paths, /*header_tag=*/0, *member));
+    PAGEPOOL_TRY(persist_log_tail(instance.paths, instance.manifest.tail_lsn));
+    PAGEPOOL_TRY(stage_member_log(instance.paths, record, *member));
   }
   PAGEPOOL_FAILPOINT("log_replacement.before_commit");
   PAGEPOOL_TRY(persist_instance_record(instance.paths, record));
@@ -176,8 +169,14 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
   log_info("replacing the log '{}' with one of {} in '{}'", old_path,
            format_size(block_count * kBlockSizeBytes), new_directory);
   PAGEPOOL_ASSIGN(const auto member, load_member_record(old_paths, instance.manifest.instance));
-  PAGEPOOL_ASSIGN(instance.manifest.tail_lsn,
+  PAGEPOOL_ASSIGN(const LogScan log,
                   checkpoint_log(instance, member ? member->record.committed.lsn : UINT64_MAX));
+  instance.manifest.tail_lsn = log.end_lsn;
+  std::optional<MovedMemberLog> moved;
+  if (member) {
+    PAGEPOOL_ASSIGN(const LogRing ring, LogRing::open_file(old_path, instance.manifest.instance));
+    moved = {*member, ring, log.uncommitted_batches};
+  }
   PAGEPOOL_FAILPOINT("log_replacement.after_checkpoint");
   const InstanceRecord& record = instance.manifest.instance;
   if (block_count == record.log_block_count) {  // A member cannot change the size.
@@ -189,7 +188,7 @@ Status replace_log(StoppedInstance& instance, const std::string& log_directory,
   const Lsn old_skip_count = count_deferred_blocks(record.log_block_count);
   PAGEPOOL_TRY(switch_to_empty_log(
       instance, new_directory, block_count, ExistingLog::kRefuse,
-      count_deferred_blocks(block_count) < old_skip_count ? old_skip_count : 0, member));
+      count_deferred_blocks(block_count) < old_skip_count ? old_skip_count : 0, moved));
 
   // The old path can name the new file, also through a symbolic link.
   const Result<LogIdentity> old_log = read_log_identity(old_path);

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "recovery/instance_directory.h"
-#include "storage/member_record.h"
+#include "recovery/member_recovery.h"
 
 namespace pagepool {
 
@@ -14,7 +14,7 @@ namespace pagepool {
 Status switch_to_empty_log(StoppedInstance& instance, const std::string& log_directory,
                            std::uint64_t block_count, ExistingLog existing_log,
                            std::uint64_t skipped_block_count = 0,
-                           std::optional<SequencedMemberRecord> member = std::nullopt);
+                           const std::optional<MovedMemberLog>& member = std::nullopt);
 
 // Copies every logged page to its volume file, calls switch_to_empty_log(), and removes the old log
 // unless it may belong to another data directory.

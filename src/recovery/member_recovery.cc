@@ -11,6 +11,9 @@
 #include "recovery/instance_id.h"
 #include "recovery/witness_key.h"
 #include "storage/commit_file.h"
+#include "storage/durable_file.h"
+#include "storage/log_file.h"
+#include "storage/repeated_reads.h"
 
 namespace pagepool {
 namespace {
@@ -147,6 +150,26 @@ Status recover_member(const DataPaths& paths, HeaderTag header_tag,
   PAGEPOOL_TRY(store_member_record(paths, header_tag.value, make_sequenced_record(shared)));
   PAGEPOOL_FAILPOINT("member.after_start_record");
   return {};
+}
+
+Status stage_member_log(const DataPaths& paths, const InstanceRecord& instance,
+                        const MovedMemberLog& member) {
+  const LogRing& log = member.previous_log;
+  const std::string path = get_staging_path(paths.get_log_path());
+  if (log.instance.log_block_count != instance.log_block_count)
+    return make_error(ErrorCode::kInvalidArgument, "cannot change --wal-size of a group's member");
+  PAGEPOOL_ASSIGN(const File file, File::open_path(path, O_RDWR | O_DIRECT));
+  for (const auto& [header, checksum] : member.uncommitted_batches) {
+    const AlignedBuffer blocks(get_stored_batch_size(header, instance.page_size_bytes));
+    PAGEPOOL_TRY(read_until_confirmed(*log.get_file(header.lsn), log.get_offset_bytes(header.lsn),
+                                      blocks.get_bytes()));
+    PAGEPOOL_TRY(write_and_verify(file, log.get_offset_bytes(header.lsn), blocks.get_bytes()));
+  }
+  PAGEPOOL_TRY(persist_log_identity(path, instance, paths.data_directory, log.header_tag));
+  SequencedMemberRecord record = member.record;
+  record.epoch = instance.start_epoch;
+  ++record.sequence;
+  return store_member_record(paths, log.header_tag.value, record);
 }
 
 Result<HostWitness> create_member_witness(const DataPaths& paths, const SharedState& shared) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "layout/shared_state.h"
 #include "platform/host_witness.h"
@@ -39,5 +40,16 @@ Status recover_member(const DataPaths& paths, HeaderTag header_tag,
 
 // Durably gives the witness the state of recover_member(). Call it before any other process starts.
 Result<HostWitness> create_member_witness(const DataPaths& paths, const SharedState& shared);
+
+// What a member keeps when its log moves to another directory.
+struct MovedMemberLog {
+  SequencedMemberRecord record;
+  LogRing previous_log;
+  std::vector<DecodedBatch> uncommitted_batches;
+};
+
+// Stores that in the staged log of `paths` and beside it. `instance` is about to be stored.
+Status stage_member_log(const DataPaths& paths, const InstanceRecord& instance,
+                        const MovedMemberLog& member);
 
 }  // namespace pagepool

@@ -77,8 +77,13 @@ void persist_log_end(const DataPaths& paths, std::uint64_t start_epoch, const Lo
   std::vector<StartRecord> history = read_start_history(paths, start_epoch);
   if (history.empty()) return;
   const Lsn previous_lsn = history.back().recovered_lsn;
-  update_log_end(history.back(), start_epoch, log.end_lsn,
-                 log.batches.empty() ? 0 : log.batches.back().checksum);
+  if (log.uncommitted_batches.empty()) {
+    update_log_end(history.back(), start_epoch, log.end_lsn,
+                   log.batches.empty() ? 0 : log.batches.back().checksum);
+  } else {
+    update_log_end(history.back(), start_epoch, log.uncommitted_batches.back().header.next_lsn,
+                   /*checksum=*/0);
+  }
   if (history.back().recovered_lsn != previous_lsn) write_start_history(paths, history);
 }
 

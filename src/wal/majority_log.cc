@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "registry/channels.h"
 #include "storage/manifest.h"
 #include "wal/batch_record.h"
 
@@ -200,9 +201,10 @@ void MajorityLog::prepare_abandonment(TimePoint now) {
 bool MajorityLog::try_lower_log_end() {
   if (log_.published_batch_count.load() != log_.recorded_batch_count.load() || !tail_.is_loaded())
     return false;
-  const Lsn max_lsn = std::max(member_.truncation_lsn.load(), member_.committed_lsn.load());
-  // Each published group record is stored as committed.
-  LoggedGroupRecord group = recorder_.get_stored_state().record.committed.group;
+  // The checkpointer may be preparing a volume record of the tail.
+  if (is_control_request_pending(shared_.channels[kStreamChannelIndex].mailbox)) return false;
+  const Lsn max_lsn = std::max(member_.truncation_lsn.load(), recorder_.get_committed_end().lsn);
+  LoggedGroupRecord group = recorder_.get_committed_end().group;
   for (const auto& [header, checksum] : tail_.get_headers()) {
     if (header.next_lsn <= max_lsn) {
       if (!header.group_record.empty()) group = load_group_record(header);

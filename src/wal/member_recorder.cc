@@ -55,13 +55,23 @@ bool MemberRecorder::advance_end(LogEnd& end, Lsn max_lsn) const {
   return has_control_record;
 }
 
+// A start applies the stored commit. So that ends before a batch which is unconfirmed and can still
+// be erased, and before a volume record for which the disk may have no space.
+Lsn MemberRecorder::get_storable_commit() const {
+  const Lsn lsn = std::min(member_.committed_lsn.load(), stored_.log_rank.end_lsn);
+  for (const auto& [header, checksum] : tail_.get_headers()) {
+    if (header.volume_record && !tail_.is_volume_record_prepared(header))
+      return std::min(lsn, header.lsn);
+  }
+  const bool may_have_record = member_.has_unpublished_volume_record(log_);
+  return may_have_record ? std::min(lsn, log_.get_window_lsn()) : lsn;
+}
+
 std::uint64_t MemberRecorder::update_record(Lsn verified_lsn, TimePoint now) {
   const Lsn previous_lsn = log_end_.lsn;
   follow_log_restart();
   advance_end(log_end_, verified_lsn);
-  // A batch that is not confirmed yet can still be erased, which the stored commit must survive.
-  const bool has_committed_control_record =
-      advance_end(committed_end_, std::min(member_.committed_lsn.load(), stored_.log_rank.end_lsn));
+  const bool has_committed_control_record = advance_end(committed_end_, get_storable_commit());
   if (committed_end_.lsn == record_.record.committed.lsn)
     commit_record_time_ = now + kCommitRecordDelay;
   if (log_end_.lsn != previous_lsn || has_committed_control_record ||
@@ -74,9 +84,12 @@ std::uint64_t MemberRecorder::update_record(Lsn verified_lsn, TimePoint now) {
 
 void MemberRecorder::add_state() {
   voter_version_ = member_.requested_voter.get_version();
-  // A witness that is ahead of the log keeps what the member has confirmed before.
+  // A witness that is ahead of the log keeps what the member has confirmed before. It gets ahead if
+  // committed batches are discarded.
   const MemberRank witnessed_rank = stored_.record.confirmed.get_rank();
-  const bool keeps_witness = witnessed_rank > std::max(stored_.log_rank, log_end_.get_rank());
+  const bool keeps_witness =
+      witnessed_rank > log_end_.get_rank() &&
+      (witnessed_rank > stored_.log_rank || member_.committed_lsn.load() > log_end_.lsn);
   record_.record = {member_.requested_voter.load(),
                     keeps_witness ? stored_.record.confirmed : log_end_, committed_end_};
   member_.record_sequence.add_as_owner(1);

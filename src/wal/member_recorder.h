@@ -18,6 +18,8 @@ class MemberRecorder {
   // The state to write. Only update_record() and lower_log_end() change it.
   [[nodiscard]] const SequencedMemberRecord& get_record() const { return record_; }
   [[nodiscard]] const StoredMemberState& get_stored_state() const { return stored_; }
+  // No batch below it can be discarded.
+  [[nodiscard]] const LogEnd& get_committed_end() const { return committed_end_; }
   [[nodiscard]] bool is_record_stored() const { return unstored_states_.empty(); }
 
   // The log is durable, and has been read back, below `verified_lsn`. Returns the sequence number.
@@ -38,6 +40,7 @@ class MemberRecorder {
 
   void follow_log_restart();
   bool advance_end(LogEnd& end, Lsn max_lsn) const;
+  [[nodiscard]] Lsn get_storable_commit() const;
   void add_state();
 
   LogState& log_;

@@ -68,11 +68,17 @@ void UncommittedTail::publish_batches(Lsn committed_lsn, Lsn stored_lsn, TimePoi
     const auto& [header, checksum] = headers_.front();
     LogIndex log_index(shared_);
     const bool has_control_record = header.pages.empty() && !header.is_filler();
-    if (header.next_lsn > (has_control_record ? stored_lsn : committed_lsn)) return;
-    if (log_.visible_lsn.load() < header.next_lsn) {
-      if (!(header.volume_record ? try_install_volume_record(header, now)
-                                 : try_install_pages(header)))
+    if (header.next_lsn > committed_lsn) return;
+    const bool is_installed = log_.visible_lsn.load() >= header.next_lsn;
+    if (header.volume_record && !is_installed && !is_volume_record_prepared(header))
+      return request_volume_operation(header, now);
+    if (has_control_record && header.next_lsn > stored_lsn) return;
+    if (!is_installed) {
+      if (header.volume_record) {
+        install_volume_record(header);
+      } else if (!try_install_pages(header)) {
         return;
+      }
       log_index.finish_batch(header.next_lsn, {checksum, header.origin});
       log_.visible_lsn.store_release(header.next_lsn);
     }
@@ -123,19 +129,14 @@ bool UncommittedTail::owns_volume_operation() const {
   return has_submitted_volume_record() && log_.has_uncommitted_tail();
 }
 
-// The checkpointer prepares the record and submits it as if it were to be logged.
-bool UncommittedTail::try_install_volume_record(const BatchHeader& header, TimePoint now) {
-  if (!has_submitted_volume_record()) {
-    request_volume_operation(header, now);
-    return false;
-  }
+void UncommittedTail::install_volume_record(const BatchHeader& header) {
   member_.tail_volume_lsn.store(header.lsn);
   member_.tail_volume_number.store(shared_.header->volume_operation.submitted_number.load());
   LogIndex(shared_).add_batch(header.lsn, header.next_lsn);
   publisher_.publish_volume_record(header.lsn);
-  return true;
 }
 
+// The checkpointer prepares the record and submits it as if it were to be logged.
 void UncommittedTail::request_volume_operation(const BatchHeader& header, TimePoint now) {
   const Mailbox& mailbox = shared_.channels[kStreamChannelIndex].mailbox;
   if (is_control_request_pending(mailbox)) {
@@ -144,12 +145,13 @@ void UncommittedTail::request_volume_operation(const BatchHeader& header, TimePo
     if (std::exchange(has_notified_checkpointer_, true)) return;
     return notify_service(shared_, waker_, ServiceId::kCheckpointer, kStreamChannelIndex);
   }
+  if (member_.truncation_lsn.load() != 0) return;
   if (std::exchange(requested_volume_lsn_, header.lsn) != header.lsn) {
     volume_retry_time_ = {};
   } else if (now < volume_retry_time_) {
     return;
   } else if (std::exchange(volume_retry_time_, now + kTailRetryDelay) == TimePoint()) {
-    log_error("cannot apply the volume operation at lsn={}: {}", header.lsn,
+    log_error("cannot apply a volume operation at lsn={}: {}", header.lsn,
               mailbox.reply.text.get_text());
   }
   submit_control_request(shared_, waker_, kStreamChannelIndex, ServiceId::kCheckpointer,

@@ -29,6 +29,10 @@ class UncommittedTail {
   void publish_batches(Lsn committed_lsn, Lsn stored_lsn, TimePoint now);
   // Whether the publication waits for the checkpointer, which does not wake the wal_writer.
   [[nodiscard]] bool awaits_checkpointer() const { return awaits_checkpointer_; }
+  // Whether the disk space for the volume record of `header` is allocated.
+  [[nodiscard]] bool is_volume_record_prepared(const BatchHeader& header) const {
+    return header.lsn == log_.published_lsn.load() && has_submitted_volume_record();
+  }
   // Whether the submitted volume record belongs to a batch of the tail, or may do so.
   [[nodiscard]] bool owns_volume_operation() const;
 
@@ -41,7 +45,7 @@ class UncommittedTail {
   }
   [[nodiscard]] bool has_submitted_volume_record() const;
   [[nodiscard]] bool try_install_pages(const BatchHeader& header);
-  [[nodiscard]] bool try_install_volume_record(const BatchHeader& header, TimePoint now);
+  void install_volume_record(const BatchHeader& header);
   void request_volume_operation(const BatchHeader& header, TimePoint now);
   void complete_volume_operation();
 

@@ -195,21 +195,26 @@ def test_older_disk_votes_by_its_witness(group, tmp_path):
     assert read_write_ids(promote_member(group, restored), PAGE_NUMBERS) == [2] * 4
 
 
-def test_log_with_a_tail_is_moved_only_after_its_commit(group, tmp_path):
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_move_of_the_log_keeps_the_id_the_rank_and_the_tail(group, tmp_path, is_committed):
+    member, standbys = log_on_primary_only(group, *make_write_command(2))
+    if is_committed:
+        member.stop()
+        standbys[0].start()  # It lacks the write, and can only vote for the member.
+    else:
+        elect_without(group, member, standbys)
+    member.options["wal_dir"] = tmp_path / "log"
+    member.start()
+    client = promote_member(group, member)
+    assert read_write_ids(client, PAGE_NUMBERS) == ([2] * 4 if is_committed else [3, 1, 1, 1])
+    assert "is no voter" not in member.read_log()
+
+
+@pytest.mark.parametrize("name", ["log_replacement.before_commit", "log_replacement.after_commit"])
+def test_interrupted_move_of_the_log_keeps_the_tail(group, tmp_path, name):
     member, standbys = log_on_primary_only(group, *make_write_command(2))
     member.stop()
     member.options["wal_dir"] = tmp_path / "log"
-    with pytest.raises(ServerExitedError, match="may be uncommitted"):
-        member.start()
-    del member.options["wal_dir"]
-    member.start()
+    crash_and_start(member, member.failpoints.arm(name, Action.KILL_INSTANCE))
     standbys[0].start()
-    assert read_write_ids(promote_member(group, member), PAGE_NUMBERS) == [2] * 4
-
-    standbys[0].kill()
-    wait_until(lambda: get_replication(member)["role"] != "primary", "the end of the lease")
-    member.stop()
-    member.options["wal_dir"] = tmp_path / "log"
-    member.start()
-    standbys[1].start()  # It lacks the write, and can only vote for the member's id and rank.
     assert read_write_ids(promote_member(group, member), PAGE_NUMBERS) == [2] * 4
