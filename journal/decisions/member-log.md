@@ -64,3 +64,11 @@ headers, as recovery does, so its pages are not cached. The normal path is uncha
 - The reserve of the log, 1/256 of it, bounds the terms that can fail in a row behind a tail that fills the rest.
 - A member that loses `wal_commit` has term 0, like an empty one.
 - An unreadable header in the tail stops the member's publication until it can be read.
+- A stuck state directory delays a member's start and its confirmations. In 0.5.0 it delayed neither.
+
+## Tests
+
+`MemberChecker` compares each state that the replicator sees in the simulation with what a power loss would leave. 500 group seeds find each of
+the 19 planted bugs named `member_*`. They did not find three others, because a log failure or a crash rarely meets a tail there: a witness that keeps a
+failed batch, a failure that abandons confirmed batches, and a truncation that keeps `epoch_start_lsn`. A term without a gap only stalled the group.
+`tests/fault/test_member_log.py` interrupts each step on the real programs.

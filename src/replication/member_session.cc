@@ -125,7 +125,7 @@ Status MemberSession::queue_order(const RecentBatches& recent, bool is_awaited) 
       shared_history_->member_end_lsn <= end_lsn) {
     differences_.set_shared_history(*shared_history_);
   }
-  const bool needs_copy = !is_awaited && is_failed_allocation_obsolete();
+  const bool needs_copy = (has_majority_commits || !is_awaited) && is_failed_allocation_obsolete();
   if (is_prefix && !needs_copy && end_lsn >= std::max(min_resume_lsn_, history.first_lsn) &&
       recent.get_head_lsn() - end_lsn <= shared.get_config().log_block_count) {
     connection_.queue_message(PeerMessageType::kResume, history.terms);

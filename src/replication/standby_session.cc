@@ -2,8 +2,15 @@
 
 #include "base/log.h"
 #include "pool/volume_table.h"
+#include "registry/channels.h"
 
 namespace pagepool {
+namespace {
+
+// Until then a standby that cannot apply a volume record confirms batches, such as a deletion.
+constexpr Duration kVolumeFailureReportDelay = std::chrono::seconds(1);
+
+}  // namespace
 
 Status StandbySession::run_step() {
   const Stage stage = stage_;
@@ -91,8 +98,15 @@ Result<bool> StandbySession::begin_reset(PeerMessage message) {
   if (context_.log.has_majority_commits()) {
     context_.log.commit_log(context_.log.get_confirmed_lsn());
     context_.limit_sleep(kStreamPollInterval);
-    if (context_.log.get_end_lsn() < context_.log.get_confirmed_lsn() || !context_.log.is_settled())
+    if (!context_.log.is_settled()) return false;
+    if (const Lsn end_lsn = context_.log.get_end_lsn(); end_lsn < context_.log.get_confirmed_lsn()) {
+      // The copy gives each volume only its present size, which may fit the disk.
+      if (find_failed_volume_request(context_)) {
+        context_.shared.header->member.truncation_lsn.store(end_lsn);
+        context_.waker.wake_service(ServiceId::kWalWriter);
+      }
       return false;
+    }
   }
   PAGEPOOL_ASSIGN(const auto order, take_fixed_part<ResetOrder>(message));
   if (order.first_lsn >> kLsnBitCount != 0) return make_message_error(message);
@@ -134,6 +148,12 @@ Result<bool> StandbySession::begin_reset(PeerMessage message) {
 
 Status StandbySession::advance_stream() {
   PAGEPOOL_TRY(applier_->check_results());
+  // The primary learns of it from the next session, and may then choose a copy.
+  if (context_.log.has_majority_commits() && context_.now >= start_time_ + kVolumeFailureReportDelay &&
+      !is_control_request_pending(context_.shared.channels[kStreamChannelIndex].mailbox) &&
+      find_failed_volume_request(context_)) {
+    return make_error(ErrorCode::kIo, "a committed volume operation cannot be applied");
+  }
   const ProgressReport progress{context_.log.get_confirmed_lsn(),
                                 context_.log.get_history().is_copying};
   if (std::exchange(reported_progress_, progress) != progress) {

@@ -49,6 +49,7 @@ class StandbySession {
   StreamContext& context_;
   Term term_;
   PeerConnection connection_;
+  TimePoint start_time_ = context_.now;
   Stage stage_ = Stage::kSettling;
   std::optional<BatchSender> sender_;  // For a new primary whose log is shorter.
   std::optional<LogReset> reset_;

@@ -68,7 +68,11 @@ def find_witness_copy(server):
 
 
 def read_witness_lsn(server, copy_path=None):
-    return struct.unpack_from("<2Q", (copy_path or find_witness_copy(server)).read_bytes())[1]
+    blocks = (copy_path or find_witness_copy(server)).read_bytes()
+    if blocks[32:36] != b"PPC4":
+        return struct.unpack_from("<2Q", blocks)[1]
+    offsets = range(0, len(blocks), BLOCK_SIZE_BYTES)  # The sequence number, and the confirmed LSN.
+    return max(struct.unpack_from("<64xQ48xQ", blocks, offset) for offset in offsets)[1]
 
 
 def send_write(server):

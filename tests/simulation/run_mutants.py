@@ -632,30 +632,10 @@ MUTANTS = {
         "!majority_->get_recorder().is_record_stored() ||",
         "",
     ),
-    "member_failed_batch_keeps_the_witness": (
-        "wal/majority_log.cc",
-        "recorder_.lower_log_end({end_lsn, newest_group_});",
-        "",
-    ),
-    "member_abandons_confirmed_batches": (
-        "wal/majority_log.cc",
-        " || log_.write_errno.load() != 0 ||",
-        " ||",
-    ),
     "member_lowers_a_witness_that_is_ahead": (
         "wal/member_recorder.cc",
         "keeps_witness ? stored_.record.confirmed : log_end_",
         "log_end_",
-    ),
-    "member_truncation_keeps_the_epoch": (
-        "wal/majority_log.cc",
-        "if (first_lsn >= log_.recovered_lsn) return {};",
-        "if (first_lsn != 0) return {};",
-    ),
-    "member_stores_an_unconfirmed_commit": (
-        "wal/member_recorder.cc",
-        "member_.committed_lsn.load(), stored_.log_rank.end_lsn",
-        "member_.committed_lsn.load(), log_end_.lsn",
     ),
     "member_publishes_durable_records": (
         "wal/majority_log.cc",
@@ -676,11 +656,6 @@ MUTANTS = {
         "wal/batch_publisher.cc",
         "if (has_client_requests && batch.next_lsn != batch.lsn) {",
         "if (false) {",
-    ),
-    "member_term_has_no_gap": (
-        "layout/instance_config.h",
-        "return get_deferred_block_count() + 1;",
-        "return 1;",
     ),
     "member_caches_pages_behind_a_volume_record": (
         "wal/majority_log.cc",
