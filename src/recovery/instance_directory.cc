@@ -1,4 +1,3 @@
-#include "recovery/member_recovery.h"
 #include "recovery/instance_directory.h"
 
 #include <algorithm>
@@ -7,6 +6,7 @@
 #include "platform/clock.h"
 #include "platform/confined_path.h"
 #include "recovery/directory_copy.h"
+#include "recovery/member_recovery.h"
 #include "recovery/replaced_files.h"
 #include "recovery/staged_log.h"
 #include "recovery/stopped_store.h"

@@ -429,9 +429,9 @@ Status recover_instance(const OpenInstance& instance, const SharedState& shared)
     upgrade_page_checksums(paths, shared, versions.get_old_checksum_volume_ids());
   }
   log_info("recovered {} of log in {}: epoch={} tail_lsn={} durable_lsn={}",
-           format_size((log.end_lsn - manifest.tail_lsn) * kBlockSizeBytes),
+           format_size((record.epoch_start_lsn - manifest.tail_lsn) * kBlockSizeBytes),
            format_duration(get_time() - start_time), record.start_epoch, manifest.tail_lsn,
-           log.end_lsn);
+           record.epoch_start_lsn);
   return {};
 }
 

@@ -99,7 +99,8 @@ Result<bool> StandbySession::begin_reset(PeerMessage message) {
     context_.log.commit_log(context_.log.get_confirmed_lsn());
     context_.limit_sleep(kStreamPollInterval);
     if (!context_.log.is_settled()) return false;
-    if (const Lsn end_lsn = context_.log.get_end_lsn(); end_lsn < context_.log.get_confirmed_lsn()) {
+    if (const Lsn end_lsn = context_.log.get_end_lsn();
+        end_lsn < context_.log.get_confirmed_lsn()) {
       // The copy gives each volume only its present size, which may fit the disk.
       if (find_failed_volume_request(context_)) {
         context_.shared.header->member.truncation_lsn.store(end_lsn);
@@ -149,7 +150,8 @@ Result<bool> StandbySession::begin_reset(PeerMessage message) {
 Status StandbySession::advance_stream() {
   PAGEPOOL_TRY(applier_->check_results());
   // The primary learns of it from the next session, and may then choose a copy.
-  if (context_.log.has_majority_commits() && context_.now >= start_time_ + kVolumeFailureReportDelay &&
+  if (context_.log.has_majority_commits() &&
+      context_.now >= start_time_ + kVolumeFailureReportDelay &&
       !is_control_request_pending(context_.shared.channels[kStreamChannelIndex].mailbox) &&
       find_failed_volume_request(context_)) {
     return make_error(ErrorCode::kIo, "a committed volume operation cannot be applied");
