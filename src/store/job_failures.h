@@ -14,6 +14,7 @@ enum class StoreJob : std::uint8_t {
   kOpening,
   kCommit,
   kSealing,
+  kRequest,
   kCleaning,
   kReplacement,
   kWriteBack,

@@ -224,7 +224,7 @@ std::unique_ptr<SealJob> create_summary_job(const StoreContext& context, Transfe
 }
 
 std::unique_ptr<SealJob> create_copy_job(const StoreContext& context, TransferLimit& limit,
-                                         SealedSlots slots) {
+                                         const SealedSlots& slots) {
   return std::make_unique<CopyJob>(context, limit, slots);
 }
 

@@ -32,6 +32,7 @@ class SealJob {
 
 // For the slots of `wal_segments`: copies the newest record of each key into the store.
 [[nodiscard]] std::unique_ptr<SealJob> create_copy_job(const StoreContext& context,
-                                                       TransferLimit& limit, SealedSlots slots);
+                                                       TransferLimit& limit,
+                                                       const SealedSlots& slots);
 
 }  // namespace pagepool

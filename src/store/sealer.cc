@@ -50,9 +50,21 @@ Duration Sealer::run_step() {
   return std::min(timeout, copy_limit_.take_pause());
 }
 
+// A requested checkpoint needs a filler that ends the slot.
+Status Sealer::check_log_is_writable() const {
+  if (log_.files.stops_writes()) return Failure(log_.files.get_error());
+  const int system_errno = log_.write_errno.load();
+  if (system_errno == 0) return {};
+  return make_system_error(system_errno, "cannot end the log's slot");
+}
+
 void Sealer::serve_checkpoint_request() {
   const Lsn requested_lsn = log_.requested_checkpoint_lsn.load();
-  if (requested_lsn <= log_.checkpointed_lsn.load()) return;
+  const bool is_pending = requested_lsn > log_.checkpointed_lsn.load();
+  if (context_.failures.get_retry_delay(StoreJob::kRequest) == Duration::zero())
+    context_.failures.record_outcome(StoreJob::kRequest,
+                                     is_pending ? check_log_is_writable() : Status());
+  if (!is_pending) return;
   Atomic<Lsn>& requested_seal_lsn = context_.shared.header->store.requested_seal_lsn;
   if (requested_seal_lsn.load() < requested_lsn) {
     requested_seal_lsn.store_maximum(requested_lsn);
@@ -149,7 +161,7 @@ Duration Sealer::start_job() {
   SealedSlots slots = std::exchange(next_slots_, {end_lsn, end_lsn});
   next_cost_bytes_ = 0;
   jobs_.push_back({end_lsn, has_log_file()
-                                ? create_copy_job(context_, copy_limit_, std::move(slots))
+                                ? create_copy_job(context_, copy_limit_, slots)
                                 : create_summary_job(context_, summary_limit_, std::move(slots))});
   return Duration::zero();
 }

@@ -37,6 +37,7 @@ class Sealer {
   [[nodiscard]] Lsn get_sealable_lsn() const;
   // Returns how much somebody waits for sealing, from 0 to 1.
   [[nodiscard]] double compute_urgency() const;
+  Status check_log_is_writable() const;
   void serve_checkpoint_request();
   // Returns false if a slot that is complete does not fit `next_slots_`.
   bool collect_slots();

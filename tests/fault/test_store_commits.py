@@ -128,6 +128,20 @@ def test_death_while_a_slot_is_replaced(file_system, start_server, name, log_nam
     writer.check_pages_across_restart()
 
 
+def test_creation_on_a_full_disk_has_no_effect(file_system, start_server):
+    server = start_server(**STORE_OPTIONS, data_dir=file_system.mount_directory / "data")
+    client = server.connect()
+    initial_bytes = wait_until(lambda: server.get_status().get("store_bytes"), "the store's size")
+    rule = file_system.add_rule("allocate", "*/store.0", "fail", errno.ENOSPC, count=None)
+    with pytest.raises(redis.ResponseError, match="No space left"):
+        client.execute_command("VOLUME.CREATE", "other", "64MiB")
+    write_pages(client, range(STORE_PAGE_COUNT))
+    assert server.get_status()["store_bytes"] == initial_bytes
+    rule.remove()
+    client.execute_command("VOLUME.CREATE", "other", "64MiB")
+    wait_until(lambda: server.get_status()["store_bytes"] > initial_bytes + 64 * MIB, "segments")
+
+
 def test_dropped_writes_are_repeated(file_system, fuse_writer):
     for skip_count in range(12):
         for pattern in "*/store.0", "*/manifest":
@@ -250,6 +264,8 @@ def test_replacement_ignores_an_unreadable_block_between_batches(file_system, st
     rule = file_system.add_rule("write", "*/wal", "fail", errno.EIO, count=None)
     with pytest.raises(redis.ResponseError):
         client.set(make_key(0), make_page(0))
+    with pytest.raises(redis.ResponseError, match="checkpoint failed"):
+        client.execute_command("POOL.CHECKPOINT")
     rule.remove()
     wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume")
     server.kill()
