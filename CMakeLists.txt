@@ -19,7 +19,7 @@ foreach(module base platform storage locks layout latency registry pool access l
   add_subdirectory(src/${module})
 endforeach()
 if(PAGEPOOL_BUILD_SERVER)
-  foreach(module protocol wal pacing volumes checkpoint store recovery sizing history resize client replication offline server
+  foreach(module protocol wal pacing volumes warm_up checkpoint store recovery sizing history resize client replication offline server
                  supervisor bench fleet cli)
     add_subdirectory(src/${module})
   endforeach()

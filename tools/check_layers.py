@@ -16,6 +16,7 @@ LAYERS = [
     ["pool"],
     ["access", "sizing", "history"],
     ["wal", "pacing", "volumes"],
+    ["warm_up"],
     ["resize", "checkpoint", "recovery"],
     ["store"],
     ["library", "client"],

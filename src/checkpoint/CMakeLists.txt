@@ -1,2 +1,2 @@
-pagepool_add_module(checkpoint pagepool_pacing pagepool_sizing pagepool_volumes)
+pagepool_add_module(checkpoint pagepool_warm_up pagepool_sizing pagepool_volumes)
 pagepool_grant_views(checkpoint CHECKPOINTER)

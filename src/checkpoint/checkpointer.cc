@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "checkpoint/checkpoint_scheduler.h"
-#include "checkpoint/hot_page_loader.h"
-#include "checkpoint/hot_page_saver.h"
 #include "checkpoint/volume_file_space.h"
 #include "checkpoint/witness_writer.h"
 #include "platform/delegated_engine.h"
 #include "volumes/volume_manager.h"
+#include "warm_up/hot_page_loader.h"
+#include "warm_up/hot_page_saver.h"
 
 namespace pagepool {
 namespace {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/page_key.h"
 #include "layout/frame.h"
@@ -15,7 +17,13 @@ namespace pagepool {
 //   not resident:  0 | eviction stamp (12 bits) | LSN (51 bits)
 class PageEntry {
  public:
-  static constexpr std::uint32_t kMaxEvictionStamp = (1U << (63 - kLsnBitCount)) - 1;
+  // Each higher stamp is the usage count of a page that a shrink has evicted.
+  static constexpr std::uint32_t kMaxEvictionStamp =
+      (1U << (63 - kLsnBitCount)) - 2 - kMaxUsageCount;
+
+  static constexpr std::uint32_t make_shrink_stamp(std::uint8_t usage_count) {
+    return kMaxEvictionStamp + 1 + std::min(usage_count, kMaxUsageCount);
+  }
 
   PageEntry() = default;
   static PageEntry make_resident(FrameReference frame) {
@@ -35,6 +43,10 @@ class PageEntry {
   }
   [[nodiscard]] Lsn get_lsn() const { return bits_ & ((Lsn{1} << kLsnBitCount) - 1); }
   [[nodiscard]] std::uint32_t get_eviction_stamp() const { return bits_ >> kLsnBitCount; }
+  [[nodiscard]] std::optional<std::uint8_t> get_shrink_usage_count() const {
+    if (is_resident() || get_eviction_stamp() <= kMaxEvictionStamp) return std::nullopt;
+    return get_eviction_stamp() - make_shrink_stamp(0);
+  }
   [[nodiscard]] bool is_stored_at(Lsn lsn) const { return !is_resident() && get_lsn() == lsn; }
 
  private:

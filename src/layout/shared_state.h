@@ -28,6 +28,7 @@
 #include "layout/stream_state.h"
 #include "layout/takeover_state.h"
 #include "layout/volume.h"
+#include "layout/warm_up_state.h"
 
 namespace pagepool {
 
@@ -72,6 +73,7 @@ struct ControlHeader {
   AllocatorState allocator;
   AccessSampling sampling;
   PacingState pacing;
+  WarmUpState warm_up;
   std::array<ServiceWaiter, kServiceCount> service_waiters;
   VolumeOperationState volume_operation;
   ChunkTable chunks;

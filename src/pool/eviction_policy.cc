@@ -120,7 +120,8 @@ std::uint32_t EvictionPolicy::get_eviction_stamp(std::uint64_t stamp_clock) cons
 }
 
 bool EvictionPolicy::was_evicted_recently(PageEntry entry) const {
-  if (entry.is_resident() || entry.get_eviction_stamp() == 0) return false;
+  if (entry.is_resident() || entry.get_eviction_stamp() == 0 || entry.get_shrink_usage_count())
+    return false;
   const std::uint32_t age = (get_eviction_stamp(state_.stamp_clock.load()) +
                              PageEntry::kMaxEvictionStamp - entry.get_eviction_stamp()) %
                             PageEntry::kMaxEvictionStamp;

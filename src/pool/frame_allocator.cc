@@ -35,6 +35,14 @@ std::optional<FrameReference> FrameAllocator::allocate_free_frame(std::uint8_t u
   return reset_hints(claim_free_frame(state_.allocation_limit.load()), usage_count);
 }
 
+std::optional<FrameReference> FrameAllocator::allocate_free_probation_frame() {
+  const FrameIndex frame_count = state_.allocation_limit.load();
+  const auto frame = reset_hints(claim_free_frame(frame_count), /*usage_count=*/0);
+  if (frame)
+    EvictionPolicy(state_, shared_.frame_groups, frame_count).admit_read_page(frame->index, {});
+  return frame;
+}
+
 // Requires access to the first `frame_count` descriptors.
 std::optional<FrameReference> FrameAllocator::claim_any_frame(FrameIndex frame_count) {
   pin_scan_budget_ = std::min(pin_scan_budget_ + 1, kMaxPinScanBudget);

@@ -25,6 +25,8 @@ class FrameAllocator {
 
   // Claims a protected frame without evicting a page. Fails if no frame is free.
   [[nodiscard]] std::optional<FrameReference> allocate_free_frame(std::uint8_t usage_count);
+  // The same for a page that is admitted as one that a read has missed.
+  [[nodiscard]] std::optional<FrameReference> allocate_free_probation_frame();
 
  private:
   friend class EvictionPolicy;

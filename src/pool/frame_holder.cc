@@ -144,7 +144,8 @@ bool FrameHolder::retire_frame(FrameIndex index, std::optional<FrameReference> t
   if (frame) {
     if (observed.state == FrameState::kResident) {
       is_moved = target && move_page(*frame, *target);
-      if (!is_moved) unlink_frame(shared_, *frame, /*eviction_stamp=*/0);
+      if (!is_moved)
+        unlink_frame(shared_, *frame, PageEntry::make_shrink_stamp(descriptor.get_usage_count()));
     } else {
       descriptor.lsn.store_release(kUnwrittenLsn);
     }

@@ -69,7 +69,8 @@ std::optional<FrameReference> FrameRetirer::claim_target(FrameRank source_rank) 
     const FrameRank boundary_rank = plan.boundary_rank + pass_index_;
     if (rank > boundary_rank || rank >= source_rank) continue;
     if (rank == boundary_rank && (pass_index_ != 0 || !take_quota(plan.target_quota))) continue;
-    if (const auto target = holder_.claim_frame(index)) return target;
+    const auto stamp = PageEntry::make_shrink_stamp(shared_.descriptors[index].get_usage_count());
+    if (const auto target = holder_.claim_frame(index, stamp)) return target;
   }
   return std::nullopt;
 }

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "checkpoint/hot_page_loader.h"
-#include "checkpoint/hot_page_saver.h"
 #include "checkpoint/witness_writer.h"
 #include "platform/delegated_engine.h"
 #include "storage/map/map_reader.h"
 #include "store/store_jobs.h"
 #include "store/store_volume_space.h"
 #include "volumes/volume_manager.h"
+#include "warm_up/hot_page_loader.h"
+#include "warm_up/hot_page_saver.h"
 
 namespace pagepool {
 namespace {

@@ -1,6 +1,7 @@
-"""Loading the saved hot pages after a start."""
+"""Refilling the pool after a start and after a grow."""
 
 import os
+import re
 import shutil
 import signal
 import struct
@@ -8,7 +9,7 @@ import urllib.request
 
 import pytest
 
-from harness.pages import read_write_ids, write_pages
+from harness.pages import PAGE_SIZE_BYTES, read_write_ids, write_pages
 from harness.server import Server
 from harness.server_log import get_logged_port, wait_for_log
 from harness.wait import wait_until
@@ -18,6 +19,7 @@ COLD_PAGES = range(9000)
 HOT_PAGES = range(9000, 9500)
 UNLISTED_PAGES = range(10000, 10000 + SMALL_POOL_FRAME_COUNT)
 DELETED_PAGE_COUNT = 10
+GROWN_PAGE_COUNT = 15_000
 LISTED_PAGE_COUNT = len(COLD_PAGES) + len(HOT_PAGES) + DELETED_PAGE_COUNT
 
 
@@ -111,3 +113,48 @@ def test_damaged_list_is_ignored(server):
     server.start()
     wait_for_log(server, "ignoring the hot page list")
     assert count_read_misses(server, HOT_PAGES) == len(HOT_PAGES)
+
+
+@pytest.fixture
+def shrunk_server(start_server):
+    """A server whose shrink has evicted about half of the pages."""
+    server = start_server(pool_size="128MiB", volume="main=120MiB")
+    write_pages(server.connect(), range(GROWN_PAGE_COUNT), write_id=2)
+    server.resize_pool("64MiB")
+    return server
+
+
+def test_grow_loads_what_the_shrink_has_evicted(shrunk_server):
+    assert shrunk_server.get_status()["warm_up"] is None
+    shrunk_server.resize_pool("192MiB")
+    wait_for_log(shrunk_server, r"warm-up loaded [1-9]")
+    assert shrunk_server.get_status()["warm_up"] is None
+    assert count_read_misses(shrunk_server, range(GROWN_PAGE_COUNT)) == 0
+
+
+def test_grow_loads_no_older_version_and_no_deleted_page(shrunk_server):
+    client = shrunk_server.connect()
+    rewritten_pages = range(0, GROWN_PAGE_COUNT, 50)
+    write_pages(client, rewritten_pages, write_id=3)
+    for size in "100MiB", "120MiB":
+        shrunk_server.run_cli("volume", "resize", "main", size)
+    shrunk_server.resize_pool("128MiB")
+    wait_for_log(shrunk_server, r"warm-up loaded [1-9]")
+    retained_count = (100 << 20) // PAGE_SIZE_BYTES
+    assert read_write_ids(client, range(GROWN_PAGE_COUNT)) == [
+        0 if page >= retained_count else 3 if page in rewritten_pages else 2
+        for page in range(GROWN_PAGE_COUNT)
+    ]
+
+
+def test_grow_while_the_checkpointer_is_replaced_is_refilled(shrunk_server):
+    (pid,) = shrunk_server.get_pids("checkpointer")
+    os.kill(pid, signal.SIGKILL)
+    shrunk_server.resize_pool("192MiB")
+
+    def count_loaded_pages():  # The successor can first load a part from the saved list.
+        return sum(map(int, re.findall(r"warm-up loaded (\d+)", shrunk_server.read_log())))
+
+    wait_until(lambda: count_loaded_pages() >= GROWN_PAGE_COUNT - SMALL_POOL_FRAME_COUNT, "refill")
+    wait_until(lambda: shrunk_server.get_status()["warm_up"] is None, "the end of the warm-up")
+    assert count_read_misses(shrunk_server, range(GROWN_PAGE_COUNT)) == 0

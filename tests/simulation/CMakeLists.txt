@@ -2,7 +2,7 @@
 # the files below that are the supervisor's and the library's interfaces to the kernel.
 set(production_patterns)
 foreach(directory base protocol storage storage/map locks layout registry pool access wal volumes checkpoint recovery
-        store resize sizing history library server server/commands server/status server/worker supervisor
+        store warm_up resize sizing history library server server/commands server/status server/worker supervisor
         supervisor/restart latency pacing replication replication/consensus replication/membership)
   list(APPEND production_patterns ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
 endforeach()

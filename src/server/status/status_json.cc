@@ -41,6 +41,15 @@ ordered_json build_witness_status(const WitnessState& witness) {
           {"remedy", remedy}};
 }
 
+ordered_json describe_warm_up(const SharedState& shared) {
+  const std::uint64_t page_count = shared.header->warm_up.page_count.load();
+  if (page_count == 0) return nullptr;
+  const std::uint64_t passed_count =
+      std::min(shared.header->warm_up.passed_page_count.load(), page_count);
+  return {{"progress_percent", 100 * passed_count / page_count},
+          {"remaining_bytes", (page_count - passed_count) * shared.get_config().page_size_bytes}};
+}
+
 ordered_json build_status(const SharedState& shared, const ConnectionTable& connections) {
   const InstanceConfig& config = shared.get_config();
   const StatusSnapshot snapshot = take_status_snapshot(shared, connections);
@@ -51,6 +60,7 @@ ordered_json build_status(const SharedState& shared, const ConnectionTable& conn
   status["start_epoch"] = config.start_epoch;
   status["start_token"] = config.start_token;
   status.update(ordered_json::parse(format_resize_status(shared)));
+  status["warm_up"] = describe_warm_up(shared);
   status["min_pool_bytes"] = config.min_extent_count * config.extent_size_bytes;
   status["max_pool_bytes"] = config.max_extent_count * config.extent_size_bytes;
   status["page_size_bytes"] = config.page_size_bytes;

@@ -1,4 +1,4 @@
-#include "checkpoint/hot_page_saver.h"
+#include "warm_up/hot_page_saver.h"
 
 #include <algorithm>
 
@@ -66,11 +66,7 @@ void HotPageSaver::start_save() {
   next_step_time_ = get_time() + std::max(kMinSaveInterval, page_count * kSaveIntervalPerPage);
   task_.start(
       [path = path_, instance_id = shared_.get_config().instance_id,
-       list = std::exchange(list_, {})]() mutable {
-        // The kernel can then merge the warm-up's reads of adjacent pages.
-        for (auto& keys : list) std::ranges::sort(keys);
-        return save_hot_page_file(path, instance_id, list);
-      },
+       list = std::exchange(list_, {})] { return save_hot_page_file(path, instance_id, list); },
       [] {});
 }
 

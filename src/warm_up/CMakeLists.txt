@@ -1,0 +1,2 @@
+pagepool_add_module(warm_up pagepool_pacing)
+pagepool_grant_views(warm_up CHECKPOINTER)
