@@ -22,11 +22,13 @@ Seconds until 90% of the lost hit ratio is back. The load average was 45 to 155 
 |---|---|---|---|
 | 0.5.0 | 45 to 54 | 43 to 51 | 5 to 12 |
 | The rate alone | 7, 10, 20, 22, 24, 32 | 44 to 62 | 4 to 18 |
-| With the floor, and a depth of at least 1 | 6, 8, 25 | 48, 64 | 3, 8, 9 |
+| With the floor, and a depth of at least 1 | 6, 8, 25 | 48, 64, 91 | 3, 8, 9 |
 
 The target is a third of 0.5.0's time, with the clients' p99 within twice its value. **Neither is established.** A grow meets the time in two runs of three. In the third, the p99 was over 0.5 s
-before the grow, and the pacer presumably took those delays for its own. The p99 before the refill ranged from 7 to 1,400 ms, so it could not be compared; in the quietest run it went from 24 to 34 ms.
+before the grow, and the pacer presumably took those delays for its own. The p99 before the refill ranged from 7 to 1,900 ms, so it could not be compared; in the quietest run it went from 24 to 34 ms.
 In the model of a throttled disk in `refill_test.cc`, the refill takes over 55% of the capacity and stalls it for under 4% of the time.
+
+With other hot pages it may cost more than a little: the run of 91 s had a p99 of 1.6 s before the grow, so that needs a quiet host.
 
 A cold start misses the target. The clients' own misses fill this disk at first, and the hottest pages, which restore most of the ratio, are scattered. Its p99 was 42 to 411 ms, against 900 to 2,200 ms.
 
