@@ -68,3 +68,8 @@ The wal_writer decides when it closes the batch, and not when it adds the later 
 
 The simulation's pages have records of every size, about a third of them plain. It checks each written batch, and that no frame leaks. A reader in the tests is written from the format.
 Running the older tests with `PAGEPOOL_TEST_FEATURES=packed_log` and `PAGEPOOL_TEST_COMPRESSIBLE_PAGES=1` found one bug: the fillers of a replaced log precede its tag, and the second start refused them.
+
+Each mutant of `store_log.pml` was planted in the code, and fails a test of `tests/fault/test_log_slots.py`. Two other planted bugs escaped 100 s of the simulation. An evictable page without a record
+now has a fault test. A wal_writer that ignores its predecessor's I/O on slots has none.
+
+If both copies of a header below the abandoned batches are damaged, the slot cannot be copied, and writes stay stopped.

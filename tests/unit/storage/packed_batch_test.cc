@@ -127,6 +127,7 @@ TEST(PackedBatchTest, RetaggedBatchesKeepTheirChecksums) {
   std::vector<std::byte> blocks(6 * kBlockSizeBytes);
   const auto get_blocks = [&](Lsn lsn) { return std::span(blocks).subspan((lsn - 100) * 4096); };
   std::vector<std::uint32_t> checksums;
+  checksums.reserve(headers.size());
   for (const BatchHeader& header : headers)
     checksums.push_back(encode_batch_header(header, get_blocks(header.lsn), kPackedTag));
   const HeaderTag new_tag = get_slot_tag(kPackedTag, /*generation=*/7);
