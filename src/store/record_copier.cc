@@ -12,9 +12,11 @@
 namespace pagepool {
 namespace {
 
-// Reading this much garbage costs less than another operation.
-constexpr std::uint64_t kMaxReadGapBytes = 64 * kKiB;
-constexpr std::size_t kMaxStartedReadCount = 8;
+// Reading this much garbage costs less than another operation. See journal/decisions/cleaner.md.
+constexpr std::uint64_t kMaxReadGapBytes = 16 * kKiB;
+constexpr std::size_t kMaxStartedReadBytes = 4 * kMiB;
+// A smaller read does not occupy a whole chunk.
+constexpr std::size_t kMinChunkReadBytes = ChunkPool::kChunkSizeBytes / 2;
 
 StoreAddress get_old_address(const RecordMove& move) {
   return move.entry.get_location().get_address();
@@ -114,26 +116,29 @@ void RecordCopier::plan_reads() {
 }
 
 bool RecordCopier::advance_reads() {
-  // One at a time keeps the step short.
-  if (has_completed_reads()) {
-    finish_read(completed_reads_->front());
-    completed_reads_->pop_front();
-    --started_read_count_;
+  for (std::size_t step_bytes = 0; has_completed_reads() && step_bytes < ChunkPool::kChunkSizeBytes;
+       completed_reads_->pop_front()) {
+    const Read& read = completed_reads_->front();
+    finish_read(read);
+    step_bytes += read.buffer.bytes.size();
+    started_read_bytes_ -= read.buffer.bytes.size();
   }
-  while (!planned_reads_.empty() && started_read_count_ < kMaxStartedReadCount &&
+  while (!planned_reads_.empty() && started_read_bytes_ < kMaxStartedReadBytes &&
          limit_.can_start_transfer()) {
     start_read(std::move(planned_reads_.front()));
     planned_reads_.pop_front();
   }
-  return planned_reads_.empty() && started_read_count_ == 0;
+  return planned_reads_.empty() && started_read_bytes_ == 0;
 }
 
 void RecordCopier::start_read(Read read) {
   const StoreGeometry& geometry = context_.get_geometry();
   read.address = round_down(get_old_address(moves_[read.first_index]), kBlockSizeBytes);
-  read.buffer = context_.io.get_chunks().allocate_chunk(
-      get_old_block_end(moves_[read.end_index - 1]) - read.address);
-  ++started_read_count_;
+  const std::size_t size_bytes = get_old_block_end(moves_[read.end_index - 1]) - read.address;
+  read.buffer = size_bytes < kMinChunkReadBytes
+                    ? allocate_transfer_buffer(size_bytes)
+                    : context_.io.get_chunks().allocate_chunk(size_bytes);
+  started_read_bytes_ += size_bytes;
   context_.io.start_read({geometry.get_segment(read.address), is_from_log_file_},
                          geometry.get_segment_offset_bytes(read.address), read.buffer, limit_,
                          [read, completed_reads = completed_reads_](Status result) {

@@ -104,7 +104,7 @@ class RecordCopier {
   std::vector<std::byte> page_;  // For decoding.
 
   std::deque<Read> planned_reads_;
-  std::size_t started_read_count_ = 0;  // In flight, or in `completed_reads_`.
+  std::size_t started_read_bytes_ = 0;  // In flight, or in `completed_reads_`.
   std::shared_ptr<std::deque<Read>> completed_reads_ = std::make_shared<std::deque<Read>>();
   Error read_error_;
 

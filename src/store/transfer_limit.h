@@ -12,7 +12,7 @@ namespace pagepool {
 // can queue behind each transfer, so a large one counts as several.
 class TransferLimit {
  public:
-  static constexpr std::uint32_t kMaxDepth = 64;
+  static constexpr std::uint32_t kMaxDepth = 32;  // Up to 4 MiB, behind which the log can wait.
 
   // For what writers or requests wait for.
   TransferLimit() = default;
