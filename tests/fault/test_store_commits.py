@@ -151,6 +151,15 @@ def test_dropped_writes_are_repeated(file_system, fuse_writer):
     fuse_writer.check_pages_across_restart()
 
 
+def test_no_commit_ends_while_both_copies_of_its_root_are_dropped(file_system, start_server):
+    server = start_server(**STORE_OPTIONS, data_dir=file_system.mount_directory / "data")
+    write_pages(server.connect(), range(16))
+    file_system.add_rule("write", "*/manifest", "tear", 0, count=None)
+    with pytest.raises(redis.ResponseError, match="checkpoint failed"):
+        server.execute_command("POOL.CHECKPOINT")
+    assert server.get_status()["checkpoint_lsn"] == 16
+
+
 def test_failed_flush_of_another_file_discards_nothing(file_system, fuse_writer):
     file_system.share_flushes()
     file_system.add_rule("sync", "/other", "fail", errno.EIO, count=None)

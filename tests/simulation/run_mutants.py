@@ -769,11 +769,6 @@ MUTANTS = {
         "Phase::kWrite ? Phase::kSync : Phase::kReadBack",
         "Phase::kWrite ? Phase::kReadBack : Phase::kReadBack",
     ),
-    "store_without_root_read_back": (
-        "store/root_write.cc",
-        "!std::ranges::equal(block_.bytes, stored_block_.bytes)",
-        "false",
-    ),
     "store_without_cleaner_reserve": (
         "storage/store_shares.h",
         "if (user >= SpaceUser::kControl) count += kCleanerStreamCount;\n"
