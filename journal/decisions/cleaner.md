@@ -14,7 +14,7 @@ fast they run. At 80,000 writes a second the log fills 40 segments a second, and
 | Zeros before a slot's first use | Only while the log has half of its lead | Always: a bulk load would wait for them. They still add up to one byte per client byte until the store has been filled once |
 | Roots | Asynchronous writes | A blocking write in a thread, which was the first version. On FUSE a stuck one holds the inode's lock, so no other pair could be written |
 | Stuck transfers | Repeated elsewhere after 1 s; the timeout doubles while they recur | A fixed timeout: a slow disk would never finish a pass |
-| Free segments | Writers slow down over the last 12 slots, and the cleaner starts 14 above that; fewer in a small store | More. Each free segment is missing as garbage: at production scale 1% of the store costs about 0.07 bytes per client byte |
+| Free segments | Writers slow down over the last 12 slots, and the cleaner starts 14 above that; fewer in a small store | More. Each free segment is missing as garbage: at production scale 1% of the store costs about 0.08 bytes per client byte |
 
 Sealing waits up to 100 ms for four slots, because each commit flushes the disk four times. The cleaner's share of the [delay budget](delay-budget.md) rises from nothing to all of it as the headroom falls towards the writers' limit.
 
