@@ -4,7 +4,7 @@
 intact members of three could not restart, and the loss of a site stopped 400 groups for up to 13.6 s.
 
 **Decision.** A majority commits and elects, by the rules of Raft, and etcd only orders changes of the member list. This page has the rules
-that [the models](../../spec/README.md) check. No code implements them yet. A name such as `NO_PRE_VOTE` is the planted bug that breaks the
+that [the models](../../spec/README.md) check. `src/replication/consensus` implements them, behind the test feature `majority`; see [the code](#the-code). A name such as `NO_PRE_VOTE` is the planted bug that breaks the
 rule before it. A rule marked *(reasoned)* is in no model.
 
 ## State
@@ -63,12 +63,15 @@ A move of the log keeps ranks and terms (`LOG_MOVE_ERASES_TERMS`), and no offlin
 - A record **of the primary's term** is *committed*, with all before it, once a majority of the primary's list that includes the primary has
   confirmed it (`EARLIER_TERM_COMMITS_BY_COUNT`). This governs elections, changes of the list, publishing and sealing (`COMMIT_NEEDS_MIN_COPIES`).
 - A write is **acknowledged by a second watermark**: it is committed, and min(`--min-copies`, number of voters) voters have confirmed it
-  (`LIST_COMMIT_ACKNOWLEDGES_WRITES`). The two differ only with `--min-copies 3`. A lease of a majority is safe with each value.
+  (`LIST_COMMIT_ACKNOWLEDGES_WRITES`). The two differ only with `--min-copies 3`. A lease of a majority is safe with each value, but a primary
+  serves only with one of that many voters, so that a write fails at once instead of waiting.
 - A standby publishes up to the lower of the primary's committed LSN and the end of what it has matched (`PUBLISHES_DURABLE_RECORDS`).
   It stores that LSN with its next commit record, and at once when it passes a list record, since a claim after a power loss needs it.
 - **A member outside the primary's list is sent only committed records** (`NON_VOTER_RECEIVES_UNCOMMITTED_RECORDS`).
 - A truncation, or the erasure of a failed batch, lowers and syncs the commit record and the witness, and then erases
   (`ERASES_BEFORE_LOWERING`, `FAILED_BATCH_KEEPS_WITNESS`). It abandons a segment that a write may still reach (`TRUNCATION_REUSES_SEGMENT`).
+- A standby discards its tail from where the two lists of terms part. If that is unknown, the primary first commits without it. A member whose list
+  lacks its own last term is incomplete *(both reasoned)*.
 - A copy begins only if the member lacks a committed record, and carries only committed state. The member is incomplete meanwhile: it keeps
   its witness (`COPY_RESETS_WITNESS`) and votes by it (`COPIED_MEMBER_ABSTAINS`).
 
@@ -84,7 +87,11 @@ A move of the log keeps ranks and terms (`LOG_MOVE_ERASES_TERMS`), and no offlin
 - It syncs term and vote in the directory and the witness before it replies (`VOTES_BEFORE_WITNESS_SYNC`). No step needs etcd (`ELECTION_NEEDS_ETCD`).
 - For a handover the primary withdraws its lease in shared memory (`TRANSFER_KEEPS_LEASE`), gives up its term for good
   (`SERVES_AGAIN_AFTER_TRANSFER`), and sends the transfer. The target acts only if that is its own term (`TRANSFER_IGNORES_TERM`). It skips the
-  pre-vote, and voters skip the grace timer, **for the next term only** (`WAIVER_OUTLASTS_ITS_TERM`).
+  pre-vote, and voters skip the grace timer, **for the next term only** (`WAIVER_OUTLASTS_ITS_TERM`). The code keeps the pre-vote.
+- A member that starts in a term whose primary it was sends the same transfer, with itself as the target *(reasoned)*. So `pagepool restart` never
+  continues a term. A replaced replicator does, since its log and its lease are in shared memory.
+- A primary whose lease has ended keeps its term, but a standby accepts its heartbeat only if that echoes a recent reply *(reasoned)*. Otherwise a
+  primary that receives nothing would prevent each election.
 
 ## Changes of the list
 
@@ -108,11 +115,12 @@ complete (`TAKEOVER_IGNORES_WITNESS`). The key must not be stale, and must be on
 
 | Claim | When | New list |
 |---|---|---|
-| Takeover | The author is a voter of a pair. A primary whose partner is silent does the same | The author and any other member, even the same partner. With `--min-copies 1`, also the author alone |
+| Takeover | The author is a voter of a pair. A primary whose partner is silent does the same | The author alone. With a higher `--min-copies` it needs another reachable member, and serves only once it has added enough voters |
 | Comparison | Every address of the list answers, their ids are no majority of it, and none ranks above the author. Any of them may know that the list is committed. All sync the new term and wait for their grace timers, and **those still listed take new ids** (`COMPARISON_KEEPS_IDS`), keeping their ranks | The new ids |
 
 A comparison of three or more addresses may also use a stale key, if the list is known to be committed (`PAIR_COMPARES_WITH_STALE_KEY`).
-Refuse one with two empty directories *(reasoned)*, since they may have had the only copies.
+Refuse one with two empty directories *(reasoned)*, since they may have had the only copies. A list of one address is compared only by the
+directory that was its primary *(reasoned)*, since any copy of the log has that list. The model checks the takeover by the author alone with `MIN_COPIES` 1.
 
 **`promote --force`** makes a list of one, in a term from the date (`FORCE_SKIPS_NO_TERMS`), which becomes the forced term. It writes the key, and
 then appends; after a crash in between, the operator repeats it. Beside a serving primary it is a handover. Any other member that answers must
@@ -134,6 +142,52 @@ published batches, so they may need a copy.
   (`CONVERTS_AFTER_OWN_PREFLIGHT`), with the list **of that key**, not of its own `group` file (`VOTERS_ARE_SAVED_CONFIGURATION`). An ordinary election follows.
 
 [Format 4](../../spec/store-format.md) stores this state in its group record, commit record and witness.
+
+## The code
+
+`Consensus` has the rules, and does no I/O. `Replica` is its view of the disk and the log stream. The sessions, the copy and the connections are those of 0.5.0.
+
+- **One message.** A `Heartbeat` has the sender's durable term and vote, its role and rank, and an echo of the receiver's last one. So a request for a vote,
+  an inquiry, a transfer and their replies are states that any later message repeats, and nothing is matched or retried. The read index is the committed
+  LSN of a serving primary's heartbeat, and its nonce is the echo.
+- **The commit** reaches a standby in the headers of later batches, by a message 5 ms after the last batch, and in each heartbeat. The last
+  matters when the stream is blocked by a batch that needs the log space of uncommitted ones.
+- **Who becomes a voter.** A member that lags by under 100 ms is added if the list has under three voters, or one that has been out of sync for 1 s;
+  then the worst is removed. With `--min-copies 1`, a third voter that is silent for 1 s is removed, and a partner that is silent or lags for 300 ms.
+  No change starts unless a majority of the new list answers. A voter is *in sync* while it has confirmed each batch that is older than 1 s.
+- **A forced list** may serve with fewer than `--min-copies` voters. Its identifier begins with the forced term, because a takeover after an earlier
+  forced promotion also has one voter and a forced term.
+- **Handover.** A primary gives up its term if its log is stuck, or if for 3 s its batches wait at least 40 ms for its own disk, four times as long as for
+  any standby's, and no process is attached.
+- **Throttling.** For a lagging member, the clients get 7/8 of their rate in seven of eight intervals, but only if the member then gains.
+- **Traffic.** The primary sends a heartbeat each 100 ms. It writes the key once in each term and reads it each 10 s; a standby reads it each 30 s.
+
+Three members on one machine with a load average of 75 to 160, on tmpfs, with one etcd. The loss is a SIGSTOP of all processes of one member, five times each.
+
+| | The protocol of 0.5.0 | Majority commits |
+|---|---|---|
+| Longest write gap at the loss of the primary, ms | 1,005 to 1,047 | 915 to 987 |
+| The same for a standby | 273 to 315 | 8 to 11 |
+| Median of a lone write in three alternating runs, µs | 762 to 926 | 525 to 672 |
+| Idle packets per second; CPUs | 563; 0.113 | 167; 0.089 |
+
+With a commit message each 2 ms and a wake-up of the wal_writer for each captured batch, a write took 13 to 14 packets instead of 9. A state directory on a
+busy disk raised the median to 2.2 to 3.2 ms, because each member now waits for its witness.
+
+`tests/consensus` runs `Consensus` with a model of the log: directed scenarios, and seeded faults with all three values of `--min-copies`, pairs, clones, and
+lost disks and witnesses. Its `run_mutants.py` plants bugs. It does not find `COMPARISON_OF_UNCOMMITTED_LIST`, nor `TAKEOVER_IGNORES_WITNESS`,
+which two conditions of the code prevent; only the model does. `pagepool_simulation --group` runs the whole program with the feature.
+
+These were wrong in the first code:
+
+| Guess | What happened |
+|---|---|
+| A takeover names its new partner | Nothing committed until that member's copy had ended, even if the old partner returned. If the copy needed skipped LSNs, it never began |
+| The file `terms` is only a hint | After its loss, a primary found no common LSN, and intact standbys discarded an acknowledged write |
+| A forced member need only outrank the others | It did so by its witness, and its old log won |
+| A replaced replicator may count the commit from 0 | Its heartbeats proved a standby current that lacked writes |
+| A started member may warm its cache at once | A checkpoint had stored pages of its uncommitted tail, so their published versions read as damaged, and were repaired in vain |
+| A standby may submit each batch at once | One waited for log space that only a commit could free, and that commit needed a new session, which waited for the batch |
 
 ## What failed
 

@@ -166,23 +166,23 @@ std::optional<LoggedGroupRecord> MemberSession::find_group_record(Lsn lsn) const
 }
 
 void MemberSession::queue_commit() {
-  constexpr Duration kMinCommitInterval = std::chrono::milliseconds(2);
   const Lsn lsn = context_.shared.header->member.committed_lsn.load();
-  if (std::exchange(sent_committed_lsn_, lsn) == lsn) return;
-  connection_.queue_message(PeerMessageType::kCommit, lsn);
-  min_commit_time_ = context_.now + kMinCommitInterval;
+  if (std::exchange(sent_committed_lsn_, lsn) != lsn)
+    connection_.queue_message(PeerMessageType::kCommit, lsn);
 }
 
-// Between two kCommit, the member learns of commits from the headers of later batches.
+// A voter learns of commits from the headers of later batches, so it needs kCommit only in a pause.
 Status MemberSession::queue_log(const RecentBatches& recent, bool is_awaited) {
+  constexpr Duration kCommitMessageDelay = std::chrono::milliseconds(5);
   if (!context_.log.has_majority_commits()) return sender_->queue_batches(connection_, &recent);
-  const Lsn committed_lsn = recent.get_committed_lsn();
-  if (context_.now < min_commit_time_) {
-    if (sent_committed_lsn_ < committed_lsn) context_.limit_sleep(min_commit_time_ - context_.now);
-  } else if (connection_.count_unsent_bytes() == 0 || !is_awaited || report_.is_copying != 0) {
-    queue_commit();
-  }
+  if (std::exchange(head_lsn_, recent.get_head_lsn()) != head_lsn_)
+    min_commit_time_ = context_.now + kCommitMessageDelay;
   const bool is_voter = is_awaited && report_.is_copying == 0;
+  if (!is_voter || context_.now >= min_commit_time_ || sent_committed_lsn_ == 0) {
+    if (connection_.count_unsent_bytes() == 0) queue_commit();
+  } else if (sent_committed_lsn_ < recent.get_committed_lsn()) {
+    context_.limit_sleep(min_commit_time_ - context_.now);
+  }
   return sender_->queue_batches(connection_, &recent, is_voter ? UINT64_MAX : sent_committed_lsn_);
 }
 

@@ -73,6 +73,7 @@ class MemberSession {
   PositionDetails details_;
   MemberStanding standing_;
   Lsn sent_committed_lsn_ = 0;
+  Lsn head_lsn_ = 0;           // As of the last step.
   TimePoint min_commit_time_;  // Of the next kCommit.
   std::optional<BatchApplier> applier_;
   Lsn first_lsn_ = 0;  // Of the stream; 0 until the member has been told.

@@ -76,9 +76,10 @@ EncodedMessage RecentBatches::encode_batch(const BatchRecord& batch) {
 void RecentBatches::release_batches(Lsn lsn) {
   const auto end = std::ranges::upper_bound(unreleased_end_lsns_, lsn);
   if (end == unreleased_end_lsns_.begin()) return;
-  released_lsn_ = *std::prev(end);
+  const bool has_new_lsn = std::exchange(released_lsn_, *std::prev(end)) != *std::prev(end);
   stream_.released_batch_count.add_as_owner(end - unreleased_end_lsns_.begin());
   unreleased_end_lsns_.erase(unreleased_end_lsns_.begin(), end);
+  if (has_new_lsn && context_.log.has_majority_commits()) return;  // Its commit is still to come.
   context_.waker.wake_service(ServiceId::kWalWriter);
 }
 

@@ -166,6 +166,11 @@ Status StandbySession::advance_stream() {
       connection_, std::bind_front(&StandbySession::handle_stream_message, this)));
   if (context_.log.has_majority_commits()) context_.log.commit_log(committed_lsn_);
   if (copy_) return advance_copy();
+  // A checkpoint may have stored pages of the recovered tail, so their older versions are gone.
+  if (const LogState& log = context_.shared.header->log;
+      log.has_uncommitted_tail() && log.published_lsn.load() < log.recovered_lsn) {
+    return {};
+  }
   if (Atomic<Term>& term = context_.shared.header->stream.synchronized_term;
       context_.log.has_majority_commits() && term.load() != term_) {
     term.store(term_);  // The warm-up may begin.

@@ -11,6 +11,7 @@ namespace pagepool {
 void TermStream::apply_orders() {
   set_members(orders_.members);
   if (stream_.primary_term.load() == term_) update_source();
+  if (orders_.accepts_writes) stream_.synchronized_term.store(term_);  // The warm-up may begin.
 }
 
 void TermStream::update_source() {
@@ -31,7 +32,6 @@ void TermStream::receive_confirmations() {
   recent_->release_batches(recent_->get_head_lsn());
   sample_head();
   if (!opening_ && context_.log.get_stored_state().log_rank.term == term_) {
-    stream_.synchronized_term.store(term_);  // The warm-up may begin.
     const Lsn end_lsn = member_.term_gap_end_lsn.load();
     opening_ = {end_lsn - context_.shared.get_config().get_term_gap_block_count() + 1, end_lsn};
   }

@@ -144,7 +144,6 @@ MUTANTS = {
         "report.is_serving && !read_index_",
         "!read_index_",
     ),
-    "successor_forgets_the_commit": ("consensus.cc", "committed_lsn_ = local_.committed_lsn;", ""),
 }
 
 

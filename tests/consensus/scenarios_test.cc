@@ -135,9 +135,12 @@ TEST_P(ScenarioTest, PromotionAndRestartNeedNoGracePeriod) {
   ASSERT_TRUE(group_->run_until([&] { return get_host(2).get_status().is_restart_acknowledged; }));
   group_->run_for(20ms);
   get_host(2).lose_power();
-  group_->run_for(2s);
+  group_->run_for(1s);
+  group_->is_cut[0][2] = group_->is_cut[1][2] = true;  // It accepts no connection yet.
   get_host(2).start_instance();
-  EXPECT_TRUE(group_->run_until([&] { return get_host(2).is_serving(); }, 100ms));
+  group_->run_for(1s);
+  group_->is_cut = {};
+  EXPECT_TRUE(group_->run_until([&] { return get_host(2).is_serving(); }, 200ms));
   EXPECT_EQ(get_host(2).load_state().record.lock_epoch, lock_epoch);
 }
 

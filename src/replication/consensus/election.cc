@@ -129,7 +129,10 @@ bool Consensus::should_defer_candidacy() const {
   if (released_term_ == ballot_.term) {
     if (successor_id_ == DirectoryId{} || successor_id_ == ballot_.id) return false;
     const PeerEntry* successor = find_peer(successor_id_);
-    return !has_elapsed(release_time_, 2 * kElectionTimeout) &&
+    // A restarted primary releases its term before it accepts connections.
+    const bool is_restarting =
+        successor != nullptr && inputs_.now < successor->second.restart_deadline;
+    return (is_restarting || !has_elapsed(release_time_, 2 * kElectionTimeout)) &&
            (successor == nullptr || !is_reachable(successor->second) ||
             successor->second.heartbeat.rank >= local_.rank);
   }
