@@ -81,7 +81,7 @@ MUTANTS = {
     "commit_needs_min_copies": (
         "primary.cc",
         "get_majority_size(lsns.size())",
-        "std::max<std::size_t>(get_majority_size(lsns.size()), state_.min_copy_count == 3 ? lsns.size() : 0)",
+        "state_.min_copy_count == 3 ? lsns.size() : get_majority_size(lsns.size())",
     ),
     "list_commit_acknowledges_writes": (
         "primary.cc",

@@ -58,6 +58,8 @@ if(PAGEPOOL_SANITIZERS OR PAGEPOOL_FAILPOINTS)
 else()
   add_test(NAME simulation COMMAND pagepool_simulation 1 3000)
   add_test(NAME group_simulation COMMAND pagepool_simulation --group 1 200)
+  add_test(NAME majority_simulation COMMAND pagepool_simulation --group 1 80)
+  set_tests_properties(majority_simulation PROPERTIES ENVIRONMENT PAGEPOOL_TEST_FEATURES=majority)
   add_test(NAME packed_simulation COMMAND pagepool_simulation 1 400)
   add_test(NAME packed_group_simulation COMMAND pagepool_simulation --group 1 30)
   set_tests_properties(packed_simulation packed_group_simulation PROPERTIES
