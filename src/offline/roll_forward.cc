@@ -45,6 +45,10 @@ bool may_hide_log(const DataPaths& paths, const BackupRecord& backup,
       read_log_identity(DataPaths{paths.data_directory, recorded_directory}.get_log_path());
   if (identity && identity->instance_id == instance.instance_id) return false;
   if (!recorded_directory.ends_with(kDefaultLogDirectorySuffix)) return true;
+  // The new data directory is no mount point of another log, so this is a restore without one.
+  if (std::error_code error;
+      std::filesystem::equivalent(paths.log_directory, paths.data_directory, error))
+    return false;
   // The log was lost with the data directory, if a witness shows that no later start has moved it.
   const auto host = read_host_witness(make_host_witness_key(paths, instance.instance_id)).record;
   return std::max(witness.epoch, host.epoch) != instance.start_epoch;
