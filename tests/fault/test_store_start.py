@@ -11,7 +11,6 @@ from fault.disk_faults import flip_bit
 from fault.process_faults import wait_for_exit, wait_for_stop
 from harness.binaries import run_cli
 from harness.failpoints import Action, discover_failpoint_names
-from library.binding import Handle
 from harness.pages import PAGE_SIZE_BYTES, make_key, make_page, read_write_ids, write_pages
 from harness.server import ServerExitedError
 from harness.store import (
@@ -21,6 +20,7 @@ from harness.store import (
     StoreWriter,
     discard_cached_pages,
 )
+from library.binding import Handle
 
 ZERO_PAGE = bytes(PAGE_SIZE_BYTES)
 LOADER_NAMES = [name for name in discover_failpoint_names() if name.startswith("loader.")]
