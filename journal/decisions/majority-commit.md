@@ -187,6 +187,7 @@ These were wrong in the first code:
 | A forced member need only outrank the others | It did so by its witness, and its old log won |
 | A replaced replicator may count the commit from 0 | Its heartbeats proved a standby current that lacked writes |
 | A started member may warm its cache at once | A checkpoint had stored pages of its uncommitted tail, so their published versions read as damaged, and were repaired in vain |
+| A standby may stand at once if it outranks the successor | It compared the rank of a heartbeat from before the release, and so deposed a primary that had restarted within 80 ms |
 | A standby may submit each batch at once | One waited for log space that only a commit could free, and that commit needed a new session, which waited for the batch |
 
 ## What failed

@@ -268,7 +268,7 @@ void Host::append_entries() {
     }
     return;
   }
-  group = std::make_shared<LoggedGroupRecord>(orders_.record, orders_.term, lsn);
+  group = std::make_shared<LoggedGroupRecord>(LoggedGroupRecord{orders_.record, orders_.term, lsn});
   log_.push_back({group_.next_serial_++, group});
   append_times_.push_back(group_.now);
 }

@@ -144,6 +144,19 @@ TEST_P(ScenarioTest, PromotionAndRestartNeedNoGracePeriod) {
   EXPECT_EQ(get_host(2).load_state().record.lock_epoch, lock_epoch);
 }
 
+TEST_P(ScenarioTest, StandbyThatLearnsOfARestartFromAnotherLeavesTheTermToThePrimary) {
+  start_group();
+  group_->write_probability = 1;
+  group_->run_for(50ms);
+  group_->write_probability = 0;
+  group_->run_for(20ms);
+  group_->is_cut[0][2] = true;
+  replace_disk(0, get_host(0).disk);
+  get_host(0).stall_end_time = group_->now + 50ms;
+  ASSERT_TRUE(group_->run_until([&] { return group_->find_primary() != nullptr; }));
+  EXPECT_TRUE(get_host(0).is_serving());
+}
+
 TEST_P(ScenarioTest, ReplacedReplicatorContinuesTheTerm) {
   start_group();
   get_host(0).replace_replicator();

@@ -132,9 +132,11 @@ bool Consensus::should_defer_candidacy() const {
     // A restarted primary releases its term before it accepts connections.
     const bool is_restarting =
         successor != nullptr && inputs_.now < successor->second.restart_deadline;
-    return (is_restarting || !has_elapsed(release_time_, 2 * kElectionTimeout)) &&
-           (successor == nullptr || !is_reachable(successor->second) ||
-            successor->second.heartbeat.rank >= local_.rank);
+    // Only a report from after the release has the successor's final rank.
+    const bool is_outranked = successor != nullptr &&
+                              successor->second.get_report().released_term == released_term_ &&
+                              successor->second.heartbeat.rank < local_.rank;
+    return !is_outranked && (is_restarting || !has_elapsed(release_time_, 2 * kElectionTimeout));
   }
   // After a pause, the primary's heartbeats may still be on their way.
   if (!has_elapsed(resume_time_, kMemberTimeout)) return true;
