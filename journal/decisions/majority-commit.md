@@ -176,7 +176,8 @@ busy disk raised the median to 2.2 to 3.2 ms, because each member now waits for 
 
 `tests/consensus` runs `Consensus` with a model of the log: directed scenarios, and seeded faults with all three values of `--min-copies`, pairs, clones, and
 lost disks and witnesses. Its `run_mutants.py` plants bugs. It does not find `COMPARISON_OF_UNCOMMITTED_LIST`, nor `TAKEOVER_IGNORES_WITNESS`,
-which two conditions of the code prevent; only the model does. `pagepool_simulation --group` runs the whole program with the feature.
+which two conditions of the code prevent; only the model does. `pagepool_simulation --group` runs the whole program with the feature. In 150 seeds it
+did not notice a standby that publishes uncommitted batches or keeps a divergent tail, nor a copy that ends before the commit, so those rules lack a checker there.
 
 These were wrong in the first code:
 

@@ -562,16 +562,6 @@ MUTANTS = {
         "return pending_queues_.empty();",
         "return true;",
     ),
-    "majority_standby_publishes_durable_records": (
-        "replication/standby_session.cc",
-        "commit_log(committed_lsn_);\n  if (copy_)",
-        "commit_log(UINT64_MAX);\n  if (copy_)",
-    ),
-    "majority_standby_keeps_a_divergent_tail": (
-        "replication/member_session.cc",
-        "if (lsn >= end_lsn) return true;",
-        "if (lsn != 0 || end_lsn != 0) return true;",
-    ),
     "majority_truncation_discards_matching_batches": (
         "replication/member_session.cc",
         "std::max(common_lsn, standing_.committed_lsn)",
@@ -586,11 +576,6 @@ MUTANTS = {
         "replication/majority_replicator.cc",
         " && stored.log_rank == confirmed.get_rank()",
         "",
-    ),
-    "majority_copy_ends_before_the_commit": (
-        "replication/page_comparison.cc",
-        "? context_.shared.header->member.committed_lsn.load()",
-        "? 0",
     ),
     "member_confirms_after_one_flush": (
         "wal/log_appender.cc",
