@@ -71,6 +71,7 @@ A disk that charges by the operation may need the larger gap; the next step is t
 |---|---|---|
 | The simulation | A summary's footer had the tail of its commit, so a successor wrote other bytes beside its predecessor's write | It has the slot's end |
 | The simulation | A replacement had the floor of a control slot, while empty slots held all segments above it. Writes stayed stopped | It has the cleaner's floor, since it frees as many as it takes |
+| The simulation, in one seed of 3,000 | A replacement took a segment of `wal_segments` that a commit in progress was assigning, so two slots shared it and acknowledged writes were lost | The segments of that commit count as taken |
 | A bad sector | The lowest free segment was taken again after each failure, which stopped all writes | A failed segment is allocated last, until the checkpointer is replaced |
 | Reading | A replacement read the unwritten blocks between batches, and wrote into `wal_segments` before it raised the generation | Both are fixed. An unreadable block inside an acknowledged batch of that slot still keeps the log stopped |
 

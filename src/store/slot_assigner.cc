@@ -186,6 +186,7 @@ std::vector<SegmentNumber> SlotAssigner::list_free_log_segments() const {
   for (const SlotEntry& slot : context_.map.get_tables().slots.get_entries())
     is_taken.at(slot.segment) = true;
   for (const SegmentNumber segment : reserved_log_segments_) is_taken[segment] = true;
+  for (const SegmentNumber segment : assigned_log_segments_) is_taken[segment] = true;
   std::vector<SegmentNumber> segments;
   const auto add_segment = [&](SegmentNumber segment) {
     if (segments.size() <= kMaxLeadCount && !is_taken[segment] &&
@@ -237,10 +238,13 @@ void SlotAssigner::extend_commit(Commit& commit) {
   const std::uint64_t missing_count = count_missing_slots(commit.root);
   const std::uint64_t generation = commit.root.sequence + 1;
   if (has_log_file()) {
+    assigned_log_segments_.clear();
     const std::vector<SegmentNumber> segments = list_free_log_segments();
     // One remains for the replacement of a slot.
-    for (std::size_t index = 0; index < missing_count && index + 1 < segments.size(); ++index)
+    for (std::size_t index = 0; index < missing_count && index + 1 < segments.size(); ++index) {
       commit.changes.slots.put_entry({first_slot + index, generation, segments[index], 1});
+      assigned_log_segments_.push_back(segments[index]);
+    }
     return;
   }
   for (std::uint64_t index = 0; index < missing_count; ++index) {

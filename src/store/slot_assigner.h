@@ -67,6 +67,8 @@ class SlotAssigner {
   std::uint64_t log_slot_count_;
   std::deque<SegmentNumber> written_segments_;  // Reserved, and fully written.
   std::set<SegmentNumber> reserved_log_segments_;
+  // Those of the newest commit, which the slot table lacks until step 6.
+  std::vector<SegmentNumber> assigned_log_segments_;
   std::vector<SegmentNumber> failed_log_segments_;  // By the time of their failure.
   std::shared_ptr<Zeroing> zeroing_;
   TransferBuffer zeros_;

@@ -1,5 +1,8 @@
 #include "store/slot_replacer.h"
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "base/failpoint.h"
 #include "storage/durable_file.h"
 #include "storage/log_file.h"
@@ -133,6 +136,9 @@ void SlotReplacer::replace_segment(const SlotEntry& old_slot, const SlotEntry& n
                                    JournalChanges& changes) const {
   changes.slots.put_entry(new_slot);
   if (new_slot.segment == old_slot.segment) return;
+  PAGEPOOL_CHECK(std::ranges::count(context_.map.get_tables().slots.get_entries(), new_slot.segment,
+                                    &SlotEntry::segment) == 0,
+                 "another slot has segment={}", new_slot.segment);
   assigner_.avoid_segment(old_slot.segment);
   if (new_slot.is_in_log_file != 0) return;
   changes.segments.put_entry(context_.segments.make_entry(old_slot.segment, SegmentState::kFree));

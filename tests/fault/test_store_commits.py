@@ -12,7 +12,7 @@ from fault.commit_cycles import STUCK_DURATION_MS
 from fault.disk_faults import flip_bit, restart_with_empty_pool
 from fault.process_faults import wait_for_exit
 from harness.failpoints import Action, discover_failpoint_names
-from harness.pages import MIB, PAGE_SIZE_BYTES, make_key, make_page, write_pages
+from harness.pages import MIB, PAGE_SIZE_BYTES, make_key, make_page, read_write_ids, write_pages
 from harness.store import (
     SEGMENT_SIZE_BYTES,
     STORE_ENVIRONMENT,
@@ -126,6 +126,30 @@ def test_death_while_a_slot_is_replaced(file_system, start_server, name, log_nam
     writer.restart_with_empty_pool()
     writer.write_until_cleaned(1)
     writer.check_pages_across_restart()
+
+
+def test_replacement_takes_no_segment_that_a_pending_commit_assigns(file_system, start_server):
+    mount_directory = file_system.mount_directory
+    options = {"data_dir": mount_directory / "data", "wal_dir": mount_directory / "log"}
+    server = start_server(**STORE_OPTIONS, **options)
+    client = server.connect()
+    checkpointer_pids = server.get_pids("checkpointer")
+    root_rule = file_system.add_rule("write", "*/manifest", "delay", STUCK_DURATION_MS, count=None)
+    write_pages(client, range(256))  # The second batch begins the last slot that has a segment.
+    root_rule.wait_until_fired()
+    offset_bytes = SEGMENT_SIZE_BYTES + 268 * 4096  # In the next batch. The slot's copy succeeds.
+    log_rule = file_system.add_rule("write", "*/wal", "fail_at", offset_bytes, count=None)
+    with pytest.raises(redis.ResponseError):
+        write_pages(client, range(256, 264))
+    log_path = file_system.backing_directory / "log" / "wal"
+    wait_until(lambda: b"PPL4" in log_path.read_bytes()[2 * SEGMENT_SIZE_BYTES :], "the copy")
+    log_rule.remove()
+    root_rule.remove()
+    wait_until(lambda: server.get_status()["write_error"] is None, "writes to resume")
+    write_pages(client, range(256, 1024))
+    assert server.get_pids("checkpointer") == checkpointer_pids  # No commit has failed its check.
+    restart_with_empty_pool(server)
+    assert read_write_ids(server.connect(), range(1024)) == 1024 * [1]
 
 
 def test_creation_on_a_full_disk_has_no_effect(file_system, start_server):
