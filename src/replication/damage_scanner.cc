@@ -8,6 +8,7 @@ std::vector<PageKey> DamageScanner::scan_pages() {
   constexpr std::uint32_t kMaxLookupCount = 4096;
   constexpr std::size_t kMaxKeyCount = kChannelWriteCapacity / 2;
   std::vector<PageKey> keys;
+  if (context_.shared.header->store.may_have_unloaded_leaves.load()) return keys;
   const PageTable page_table(context_.shared);
   const auto volumes = context_.shared.get_used_volumes();
   for (std::uint32_t count = 0;

@@ -40,6 +40,11 @@ struct MemberDirectory {
 Result<MemberDirectory> inspect_member_directory(const InstanceOptions& options,
                                                  const GroupOptions& group) {
   const std::string& directory = options.paths.data_directory;
+  if (!group.name.empty()) {  // A member joins with a copy, which writes volume files.
+    const Result<Manifest> manifest = read_manifest(options.paths);
+    PAGEPOOL_TRY(check_has_no_segments(
+        manifest ? manifest->instance : InstanceRecord{.features = options.features}, "--group"));
+  }
   // open_instance() explains a directory that cannot be read.
   const Result<std::vector<std::string>> volume_files =
       list_directory(options.paths.get_volume_directory());

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxUnsentCopyBytes = kMiB;
 }  // namespace
 
 void VersionSender::queue_requests(PeerConnection& connection) {
+  if (context_.shared.header->store.may_have_unloaded_leaves.load()) return;
   const PageTable page_table(context_.shared);
   while (pending_count_ < kMaxPendingRangeCount && volume_index_ < volume_count_) {
     const VolumeStatus volume = context_.shared.volumes[volume_index_].status.load();
@@ -69,6 +70,8 @@ Status DifferenceSender::handle_request(PeerMessage message) {
 }
 
 void DifferenceSender::find_differences(Request& request) {
+  if (context_.shared.header->store.may_have_unloaded_leaves.load())
+    return context_.limit_sleep(kStreamPollInterval);
   const PageTable page_table(context_.shared);
   const auto& [first_key, page_count, end_lsn] = request.range;
   const std::size_t max_count = budget_.get_depth() * kPagesPerCopyRead;

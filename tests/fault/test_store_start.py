@@ -224,3 +224,10 @@ def test_what_lacks_support_is_refused_and_changes_nothing(writer, tmp_path):
     server.start()
     writer.reconnect()
     assert writer.list_wrong_pages() == []
+
+
+def test_member_of_a_group_is_refused_before_its_creation(create_member):
+    member = create_member()
+    with pytest.raises(ServerExitedError, match="--group does not support"):
+        member.start()
+    assert not (member.data_directory / "manifest").exists()

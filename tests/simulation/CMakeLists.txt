@@ -64,6 +64,8 @@ else()
   add_test(NAME packed_group_simulation COMMAND pagepool_simulation --group 1 30)
   set_tests_properties(packed_simulation packed_group_simulation PROPERTIES
                        ENVIRONMENT PAGEPOOL_TEST_FEATURES=packed_log)
+  add_test(NAME store_simulation COMMAND pagepool_simulation 1 400)
+  set_tests_properties(store_simulation PROPERTIES ENVIRONMENT PAGEPOOL_TEST_FEATURES=segments)
   # The output includes the number of preemption points.
   add_test(NAME simulation_is_deterministic
            COMMAND sh -c "first=$(\"$0\" 1 100) && test \"$first\" = \"$(\"$0\" 1 100)\""
