@@ -68,7 +68,7 @@ struct DiskRead {
   [[nodiscard]] bool awaits_volume_file() const { return get_file_id() != 0 && !volume_file; }
   // For the VolumeFileCache; 0 if the file is one of PageFiles.
   [[nodiscard]] VolumeId get_file_id() const {
-    if (location.source == ImageSource::kStore) return location.file_index + 1;
+    if (location.source == ImageSource::kStore) return location.file_index;
     return location.is_in_volume_file() ? first_key.volume_id : 0;
   }
   [[nodiscard]] std::span<Fetch> get_fetches() { return std::span(fetches).first(page_count); }

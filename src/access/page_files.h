@@ -15,7 +15,7 @@ struct PageFiles {
 
   File log;               // O_RDONLY | O_DIRECT
   File volume_directory;  // O_RDONLY | O_DIRECTORY
-  File spare;             // O_RDONLY | O_DIRECT
+  File spare;             // O_RDONLY | O_DIRECT. With segments, it is `store.0`.
 };
 
 }  // namespace pagepool

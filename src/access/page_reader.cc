@@ -162,7 +162,16 @@ void PageReader::record_resident_read(PageKey key, FrameDescriptor& descriptor, 
 bool PageReader::awaits_version(PageKey key) {
   if (page_table_.load_lsn(key) != kUnloadedLsn) return false;
   request_version(key);
-  return true;
+  return shared_.header->store.load_errno.load() == 0;
+}
+
+// For a read of `lsn` that cannot finish now.
+ReadResult PageReader::get_pending_result(PageKey key, Lsn lsn) const {
+  const int system_errno = shared_.header->store.load_errno.load();
+  const bool has_failed = system_errno != 0 && lsn < shared_.header->log.tail_lsn.load() &&
+                          !LoadedLeaves(shared_).is_leaf_loaded(get_map_key(key));
+  return has_failed ? ReadResult{.code = ErrorCode::kIo, .system_errno = system_errno}
+                    : ReadResult{ErrorCode::kBusy};
 }
 
 void PageReader::request_version(PageKey key) {
@@ -191,7 +200,7 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
                                                        ReadMode mode) {
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
-  if (version->lsn == kUnloadedLsn) return ReadResult{ErrorCode::kBusy};
+  if (version->lsn == kUnloadedLsn) return get_pending_result(key, version->lsn);
   if (version->lsn == kUnwrittenLsn) {
     if (!shared_.maps_all_nodes()) return find_mapping_error();
     std::fill_n(destination, page_size_bytes_, std::byte{0});
@@ -199,7 +208,7 @@ std::optional<ReadResult> PageReader::read_stored_page(PageKey key, std::byte* d
     return ReadResult{};
   }
   Fetch* fetch = fetcher_.demand_page(key, *version, mode);
-  if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
+  if (fetch == nullptr) return get_pending_result(key, version->lsn);
   if (fetch->code == ErrorCode::kOk) {
     std::copy_n(fetch->bytes.data(), page_size_bytes_, destination);
     if (is_caching_mode(mode) && !fetch->should_cache) cache_fetch(*fetch, /*usage_count=*/0);
@@ -331,7 +340,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
                                                       const std::byte*& page) {
   const std::optional<PageVersion> version = load_stored_version(key);
   if (!version) return std::nullopt;
-  if (version->lsn == kUnloadedLsn) return ReadResult{ErrorCode::kBusy};
+  if (version->lsn == kUnloadedLsn) return get_pending_result(key, version->lsn);
   if (version->lsn == kUnwrittenLsn) {
     if (!shared_.maps_all_nodes()) return find_mapping_error();
     page = kZeroPage.data();
@@ -339,7 +348,7 @@ std::optional<ReadResult> PageReader::pin_stored_page(PageKey key, std::uint32_t
     return ReadResult{};
   }
   Fetch* fetch = fetcher_.demand_page(key, *version, ReadMode::kCached);
-  if (fetch == nullptr) return ReadResult{ErrorCode::kBusy};
+  if (fetch == nullptr) return get_pending_result(key, version->lsn);
   if (fetch->code != ErrorCode::kOk) return consume_fetch(*fetch, ReadMode::kCached);
   if (!cache_fetch(*fetch, kPrefetchedUsageCount))
     return read_page(key, select_private_copy(pin_index, page));

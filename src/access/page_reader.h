@@ -93,6 +93,7 @@ class PageReader {
  private:
   [[nodiscard]] std::optional<PageVersion> load_stored_version(PageKey key);
   void request_version(PageKey key);
+  [[nodiscard]] ReadResult get_pending_result(PageKey key, Lsn lsn) const;
   [[nodiscard]] ReadResult read_deferred_page(PageKey key, std::byte* destination, ReadMode mode,
                                               Lsn& deferred_end_lsn);
   void record_dependency(Lsn version);

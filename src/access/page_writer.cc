@@ -188,6 +188,8 @@ std::string describe_write_error(const SharedState& shared, const WriteResult& r
         return "this member stopped being its group's primary; the outcome of this write is "
                "unknown";
       }
+      if (result.code == ErrorCode::kIo && result.lsn == kUnloadedLsn)
+        return "the page's version cannot be read from the store's map; nothing was written";
       if (result.checkpoint_errno != 0) {
         return fmt::format("the log is full because checkpoints fail ({}); nothing was written",
                            std::generic_category().message(result.checkpoint_errno));

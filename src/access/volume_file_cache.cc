@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMaxOpenVolumeCount = 16;
 
 std::string get_cached_file_name(VolumeId id) {
-  return id == get_volume_index(id) ? get_store_file_name(id - 1) : get_pages_file_name(id);
+  return id == get_volume_index(id) ? get_store_file_name(id) : get_pages_file_name(id);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 namespace pagepool {
 
 // The volume files that one PageFetcher has open. `store.N` counts as the file of the volume id
-// N + 1, which no volume has.
+// N, which no volume has.
 //
 // An open can read the directory and the inode, and the last close of a deleted file waits for the
 // file system's journal. A worker has other clients, so it leaves both to its IoEngine.

@@ -92,6 +92,8 @@ struct StoreState {
 
   // False once the checkpointer has found every leaf loaded.
   alignas(64) Atomic<bool, Owner::kCheckpointer> may_have_unloaded_leaves;
+  // Not 0 while the loader keeps failing. Requests then fail instead of waiting for a leaf.
+  Atomic<std::int32_t, Owner::kCheckpointer> load_errno;
   // Hints: 1 plus the key of a leaf for which a request waits, or 0. Any process stores them.
   alignas(64) std::array<Atomic<MapKey>, 256> leaf_requests;
   alignas(64) std::array<Atomic<std::uint32_t, Owner::kCheckpointer>, 4096> segment_generations;

@@ -23,11 +23,11 @@ class LoadedLeaves {
            is_leaf_loaded(get_map_key(key));
   }
 
-  // Returns the opposite, and then requests the leaf.
+  // Requests the leaf unless is_version_loaded(). Returns whether it can be expected to arrive.
   [[nodiscard]] bool awaits_version(PageKey key) const {
     if (is_version_loaded(key)) return false;
     request_leaf(get_map_key(key));
-    return true;
+    return shared_.header->store.load_errno.load() == 0;
   }
 
   // Has the leaf of `key` loaded before the others. The caller polls, and repeats the request.

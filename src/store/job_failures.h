@@ -59,6 +59,12 @@ class JobFailures {
                                    : std::max(state.retry_time - get_time(), Duration::zero());
   }
 
+  // Returns 0 unless `job` has failed often enough in a row to have the longest delay.
+  [[nodiscard]] int get_lasting_errno(StoreJob job) const {
+    const State& state = states_[static_cast<std::size_t>(job)];
+    return state.retry_delay == kMaxRetryDelay ? state.system_errno : 0;
+  }
+
  private:
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
   static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);

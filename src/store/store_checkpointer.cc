@@ -41,6 +41,10 @@ class StoreCheckpointer final : public Service {
     if (!jobs_) open_store();
     Duration timeout = std::min(volume_manager_.run_step(), hot_page_loader_.run_step());
     if (jobs_) timeout = std::min(timeout, jobs_->run_step());
+    const int load_errno =
+        failures_.get_lasting_errno(jobs_ ? StoreJob::kLoading : StoreJob::kOpening);
+    if (shared_.header->store.load_errno.load() != load_errno)
+      shared_.header->store.load_errno.store(load_errno);
     io_.submit_transfers();
     return io_.has_open_failures() ? Duration::zero() : std::min(timeout, kMaxServiceSleep);
   }

@@ -198,10 +198,9 @@ Result<RunningInstance> assemble_instance(const ServerOptions& options, OpenInst
   PAGEPOOL_ASSIGN(instance.files.log, File::open_path(paths.get_log_path(), O_RDONLY | O_DIRECT));
   PAGEPOOL_ASSIGN(instance.files.volume_directory,
                   File::open_path(paths.get_volume_directory(), O_RDONLY | O_DIRECTORY));
-  // A store has no spare file, but each process gets a descriptor for it.
   const bool has_segments = instance.storage.record.has_feature(TestFeature::kSegments);
   PAGEPOOL_ASSIGN(instance.files.spare,
-                  File::open_path(has_segments ? paths.get_log_path() : paths.get_spare_path(),
+                  File::open_path(has_segments ? paths.get_store_path(0) : paths.get_spare_path(),
                                   O_RDONLY | O_DIRECT));
   for (FileDescriptor& event : instance.service_events) {
     PAGEPOOL_ASSIGN(event, create_wake_event());

@@ -118,7 +118,8 @@ constexpr std::array<ServiceDefinition, kServiceCount> kServiceDefinitions = {{
        const LogState& log = shared.header->log;
        const Lsn half_full_lsn = log.tail_lsn.load() + shared.get_config().log_block_count / 2;
        return (log.unpublished_page_count.load() > 0 && log.published_lsn.load() > half_full_lsn) ||
-              shared.header->volume_operation.is_active.load();
+              shared.header->volume_operation.is_active.load() ||
+              shared.header->store.may_have_unloaded_leaves.load();
      }},
     {Role::kCoordinator, ServiceId::kCoordinator,
      [](Participant& participant, Waker& waker, const RunningInstance& instance) {

@@ -213,6 +213,7 @@ WriteResult BatchBuilder::validate_write(ChannelIndex channel_index, const Write
     if (page_table_.create_record(key).entry == nullptr) return {ErrorCode::kResourceExhausted};
     if (page.expected_version == kAnyVersion) continue;
     const Lsn current_version = get_newest_version(key);
+    if (current_version == kUnloadedLsn) return {ErrorCode::kIo, failed_page_index, kUnloadedLsn};
     if (current_version != page.expected_version) {
       return {ErrorCode::kConflict, failed_page_index, current_version};
     }

@@ -1,5 +1,6 @@
 """An instance with segments serves before its map is loaded, and is read by offline commands."""
 
+import errno
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ from harness.store import (
     StoreWriter,
     discard_cached_pages,
 )
+from harness.wait import wait_until
 from library.binding import Handle
 
 ZERO_PAGE = bytes(PAGE_SIZE_BYTES)
@@ -114,6 +116,42 @@ def test_death_while_a_leaf_is_loaded(writer, name):
     writer.write_batch()
     wait_for_exit(rule.wait_until_fired())
     writer.write_until_cleaned()
+    writer.check_pages_across_restart()
+
+
+def test_requests_fail_instead_of_waiting_while_the_map_is_unreadable(file_system, start_server):
+    directory = file_system.mount_directory / "data"
+    writer = StoreWriter(start_server(**STORE_OPTIONS, data_dir=directory, failpoints=True))
+    server = writer.server
+    server.execute_command("POOL.CHECKPOINT")
+    version = read_version(server.connect(), 1)
+    discard_cached_pages(server)
+    checkpointer_pid = restart_with_stopped_loader(server)
+    rule = file_system.add_rule("read", "*/store.0", "fail", errno.EIO, count=None)
+    os.kill(checkpointer_pid, signal.SIGKILL)
+    client = server.connect()
+    with pytest.raises(redis.ResponseError, match="the disk read failed"):
+        client.get(make_key(1))
+    for expected_version in 0, 1, version:
+        with pytest.raises(redis.ResponseError, match="cannot be read from the store's map"):
+            client.execute_command("PAGE.SET", make_key(1), ZERO_PAGE, "IFVERSION", expected_version)
+    rule.remove()
+    wait_until(lambda: server.get_status()["checkpoint_error"] is None, "the loader")
+    writer.reconnect()
+    assert writer.list_wrong_pages() == []
+
+
+def test_checkpoint_fails_while_no_batch_can_end_its_slot(writer):
+    server = writer.server
+    writer.write_batch()
+    moved_path = (server.data_directory / "manifest").rename(server.data_directory / "moved")
+    wait_until(lambda: server.get_status()["write_error"], "the stop of writes")
+    with pytest.raises(redis.ResponseError, match="the checkpoint failed"):
+        server.execute_command("POOL.CHECKPOINT")
+    moved_path.rename(server.data_directory / "manifest")
+    wait_until(lambda: server.get_status()["checkpoint_error"] is None, "the next checkpoint")
+    writer.write_batch()
+    server.execute_command("POOL.CHECKPOINT")
     writer.check_pages_across_restart()
 
 
