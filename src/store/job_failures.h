@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "base/log.h"
-#include "layout/log_state.h"
+#include "layout/shared_state.h"
 #include "platform/clock.h"
 
 namespace pagepool {
@@ -26,7 +26,7 @@ enum class StoreJob : std::uint8_t {
 // attempts. While a job fails, writes that find no space fail too instead of waiting.
 class JobFailures {
  public:
-  explicit JobFailures(LogState& log) : log_(log) {}
+  explicit JobFailures(ControlHeader& header) : log_(header.log), store_(header.store) {}
 
   // An overdue transfer is no failure of the disk, and is repeated at once.
   void record_outcome(StoreJob job, const Status& outcome) {
@@ -42,6 +42,8 @@ class JobFailures {
       log_error("checkpoint failed, and is repeated until it succeeds: {}",
                 outcome.error().message);
     }
+    if (job == StoreJob::kOpening || job == StoreJob::kLoading)
+      store_.load_errno.store(state.retry_delay == kMaxRetryDelay ? system_errno : 0);
     log_.checkpoint_errno.store(std::ranges::max(states_, {}, &State::system_errno).system_errno);
     if (outcome) {
       state.retry_delay = {};
@@ -59,12 +61,6 @@ class JobFailures {
                                    : std::max(state.retry_time - get_time(), Duration::zero());
   }
 
-  // Returns 0 unless `job` has failed often enough in a row to have the longest delay.
-  [[nodiscard]] int get_lasting_errno(StoreJob job) const {
-    const State& state = states_[static_cast<std::size_t>(job)];
-    return state.retry_delay == kMaxRetryDelay ? state.system_errno : 0;
-  }
-
  private:
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
   static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
@@ -76,6 +72,7 @@ class JobFailures {
   };
 
   LogState& log_;
+  StoreState& store_;
   std::array<State, static_cast<std::size_t>(StoreJob::kCount)> states_;
 };
 

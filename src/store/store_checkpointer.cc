@@ -22,7 +22,7 @@ class StoreCheckpointer final : public Service {
         shared_(participant.get_shared_state()),
         waker_(waker),
         paths_(paths),
-        failures_(shared_.header->log),
+        failures_(*shared_.header),
         io_(SegmentFiles(paths, shared_.get_config().geometry), std::move(engine),
             shared_.header->store.space),
         volume_space_(shared_, waker,
@@ -41,10 +41,6 @@ class StoreCheckpointer final : public Service {
     if (!jobs_) open_store();
     Duration timeout = std::min(volume_manager_.run_step(), hot_page_loader_.run_step());
     if (jobs_) timeout = std::min(timeout, jobs_->run_step());
-    const int load_errno =
-        failures_.get_lasting_errno(jobs_ ? StoreJob::kLoading : StoreJob::kOpening);
-    if (shared_.header->store.load_errno.load() != load_errno)
-      shared_.header->store.load_errno.store(load_errno);
     io_.submit_transfers();
     return io_.has_open_failures() ? Duration::zero() : std::min(timeout, kMaxServiceSleep);
   }

@@ -134,7 +134,9 @@ def test_requests_fail_instead_of_waiting_while_the_map_is_unreadable(file_syste
         client.get(make_key(1))
     for expected_version in 0, 1, version:
         with pytest.raises(redis.ResponseError, match="cannot be read from the store's map"):
-            client.execute_command("PAGE.SET", make_key(1), ZERO_PAGE, "IFVERSION", expected_version)
+            client.execute_command(
+                "PAGE.SET", make_key(1), ZERO_PAGE, "IFVERSION", expected_version
+            )
     rule.remove()
     wait_until(lambda: server.get_status()["checkpoint_error"] is None, "the loader")
     writer.reconnect()

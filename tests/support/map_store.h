@@ -45,7 +45,7 @@ class MapStore {
           io({store.paths_, map.get_geometry()}, store.options_.create_engine(),
              store.shared_.header->store.space),
           segments(io.get_files()),
-          failures(store.shared_.header->log),
+          failures(*store.shared_.header),
           context{*store.participant_,
                   store.shared_,
                   *store.waker_,
