@@ -422,3 +422,77 @@ Every edit between 668b88a and cf6739a of a test that 668b88a has was reviewed. 
 | 677ed5f makes 30% of the simulated library threads deferred clients | The same checks, with fewer durable library requests per seed |
 | 17f7baf lets a lost write be logged again | As strict: only beyond the recovered log, and never a confirmed or rejected one |
 | Tests that need an empty pool discard it; the core dump test uses the checkpointer; owners of fields are types; a new format 3 fixture | As strict |
+
+## The check of 0.6.0, while format 4 is behind its test switch
+
+### Method
+
+The recorder and checker are now part of the repository: `tools/check_history.sh` runs `tests/history_check`. Each client is a process that
+records a write before it sends it. RESP, library, locking, volume, resize and backup clients share 96 MiB of pages, of which 0 to 100% compress.
+Each node has a fault file system in memory, and members reach each other and etcd through links that can be cut or delayed one way. A client reads all pages after each outage.
+
+| Promise | Check |
+|---|---|
+| P1, P3, also in a group and from a cut-off primary | Every byte identifies one write, and each page's history is linearizable. A rejected write is never read |
+| A write is atomic, and ordered in its pipeline or handle | Once one page of it, or a later write of its sequence, was read, all of it counts |
+| `CLIENT KILL` and `wait_for_writes` fence | A write without a reply has taken effect by its client's next fence, or never |
+| Deferred commit | Reads and writes bind after a flush, or a fence without a crash. The version of a lost write does not return |
+| Versions, conditions, transactions, locks | One write per version, in real-time order. No write with a condition or under a lock skips another. A snapshot has no part of a write |
+| Pins | Their bytes are compared before each request |
+| Volumes | A model of one volume's name, id, size and pages |
+| Backups, also of standbys | Each has every earlier write, and no part of one |
+| P2, P5 | One size per generation, which never falls. A reply, the status and the processes agree, and a refusal changes nothing |
+| P4, without a group | No failure or delay of 2 s outside an outage, a pause or a slow disk. A group must only serve again, also while one member of three is down |
+
+**The check can fail.** `test_checks.py` has a falsified record for each rule, and one test returns a disk to a snapshot together with its witness.
+
+The runs used the commits of one day, on a host with a load of 20 to 120 on 32 CPUs. Two of one instance used a real disk.
+
+| Setting | Minutes | Faults | Of those, plain power losses | Losses of a disk or file | Written pages | Checked reads |
+|---|---|---|---|---|---|---|
+| Default | 30 | 1,163 | 137 | 0 | 3,085,875 | 10,863,932 |
+| Default, group | 13 | 283 | 27 | 40 | 962,227 | 3,787,240 |
+| `packed_log` | 5 | 172 | 32 | 0 | 481,560 | 1,312,898 |
+| `packed_log`, group | 9 | 228 | 26 | 11 | 714,408 | 4,569,703 |
+| `segments` | 24 | 747 | 53 | 0 | 2,431,416 | 5,884,485 |
+| `majority`, 2 and 3 members, `--min-copies` 1 to 3 | 45 | 832 | 85 | 41 | 3,174,777 | 18,602,284 |
+
+### Findings
+
+No random run lost an acknowledged write or served a stale page. As before, the worst bugs came from reading the code and then a directed test.
+
+| Finding | Found by | State |
+|---|---|---|
+| [A paced pipeline took 6 s, and a transaction failed](../bugs/paced-pipeline-waits-per-write.md) | Reading | Fixed |
+| Majority: [a missing file `terms` lost a write](../bugs/missing-terms-file-discards-writes.md) | Reading | Fixed |
+| Majority: [a copy served at the only voter's address](../bugs/copy-serves-at-address-of-only-voter.md) | An old reproducer, in 1 of 14 runs | Fixed |
+| Majority: a pair never served after one member had lost `wal_commit` | A run | Fixed |
+| Majority: after a crash, attached handles took the member for a restored copy; a fence on a deposed primary gave `IOERR` | A run | Fixed |
+| Majority: `pagepool restart` was refused, and so was a new `--wal-dir` after a clean stop | Old reproducers | Fixed |
+| Majority: a primary's restart of 1.4 s ended in a failover, and so did one directly after a standby's | Old reproducers | Fixed |
+| A log failure hides an unflushed deferred write from reads, and the next primary can still apply it. Its flush has reported `OUTCOME_UNKNOWN` | Two runs | The manual now says so. Hiding it for good would need reads to stop with the log |
+
+Three kinds of report were the checker's own errors. A primary that outlives its disk repairs unreadable pages, which gives their bytes a new version.
+A cut-off primary rightly exits with 1 at a stop. And an attached process that outlived a simulated reboot kept the old pool, so the cgroup killed the memory consumer.
+
+**Not covered:** SQLite, TLS, forks and threads of clients, production scale, a full disk, upgrades, more than three members, and `segments` in a group or with backups. `promote --force`, clones
+and damaged batches had only single directed runs.
+
+### Reproducers of the bugs of 0.4.0
+
+All 112 ran on the default settings at 8acc463, and none of those bugs is back. These have no verdict or fail for another reason, so a test stands in for each.
+
+| Reproducer | Why | Test |
+|---|---|---|
+| `backup-hides-incomplete-log` | In half of the runs the checkpoint now ends before the stop, so the older log lacks nothing | `test_log_that_ends_before_a_checksum_record_is_refused` |
+| `restart-shrinks-running-pool` | The memory reserve shrinks the pool. It passes with `--memory-reserve 0` | `test_resident_pool_keeps_its_size_without_the_memory_reserve` |
+| `group-sends-plaintext-password` | The start is refused | `test_member_beyond_loopback_needs_tls_or_an_explicit_option` |
+| Three of a rolled-back directory | The start is refused | `test_rollback_is_detected`, `test_connection_detects_a_rollback_in_place_in_a_new_thread` |
+| `abandoned-write-after-fence` | The fence is refused | `test_client_kill_fails_until_an_abandoned_write_is_erased` |
+| `export-replaces-file` | The export ends first | `test_failed_export_leaves_only_the_files_of_others` |
+| `rollback-hangs-with-many-denied-kills` | No process stops inside a call | `test_rollback_ends_without_70_processes_that_cannot_be_killed` |
+| `batch-atomic-build-tears-large-commit` | It needs another build of SQLite | `test_large_transaction_is_atomic_without_a_journal_file` |
+| `adopted-version-matches-other-volume`, `misplaced-old-page-passes-checksum` | They need earlier releases | `test_old_page_records.py` |
+
+With `majority`, three reproducers of groups have no verdict, two because they parse the old key, and `restored-etcd-two-primaries` passes only with a new cluster token. With `segments`,
+74 bugs ran, and 19 more of them have no verdict or fail: their scripts edit files of format 3, need a command that is still refused, or leave the store no spare space. Their faults need tests when the switch goes.

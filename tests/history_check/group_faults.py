@@ -45,6 +45,20 @@ def slow_links(scenario, node):
         yield
 
 
+@register_fault(weight=1, needs_group=True, needs_fault_disk=True, is_exclusive=True, fails_io=True)
+def stall_standby_disks(scenario, _node):
+    """The primary keeps its lease, and gives its uncommitted writes up after 10 s."""
+    _, *standbys = scenario.cluster.wait_until_in_sync()
+    rules = [
+        node.file_system.add_rule("write", "*/data*", "delay", 60_000, count=None)
+        for node in standbys
+    ]
+    time.sleep(10)
+    yield
+    for rule in rules:
+        rule.remove()
+
+
 @register_fault(weight=3, needs_group=True)
 def promote_node(scenario, _node):
     with contextlib.suppress(redis.RedisError):
