@@ -13,6 +13,7 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [The order of a checkpoint's reads and writes](checkpoint-order.md)
 - [Writes that slow down instead of stopping](checkpoint-slack.md)
 - [The pool as chunks, and metadata sized by use](chunks.md)
+- [The store's commits and its cleaner](cleaner.md)
 - [Code review](code-review.md)
 - [One flush per commit cycle](commit-cycle.md)
 - [A limit on incomplete requests](connection-memory.md)
@@ -25,6 +26,7 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [Requests that outlive their connection or their volume's name](delayed-requests.md)
 - [Delays of seconds on a working disk](disk-delays.md)
 - [One queue in front of the disk](disk-queue.md)
+- [Shares of a saturated disk](disk-shares.md)
 - [Replacing a stalled process early](early-replacement.md)
 - [Eviction policy and warm-up](eviction.md)
 - [Fault tests on real processes](fault-tests.md)
@@ -51,6 +53,7 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [Groups that commit on a majority](majority-commit.md)
 - [A switch whose cost does not grow with the pool](mapping-changes.md)
 - [A resize statistic that can be trusted](measuring-resizes.md)
+- [A member's log under majority commits](member-log.md)
 - [Giving way to memory pressure](memory-pressure.md)
 - [Memory beyond the frames](metadata-memory.md)
 - [Model checking the resize protocol](model-checking.md)
@@ -61,11 +64,13 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [An alert for every outage](outage-alerts.md)
 - [Queues under overload](overload-queues.md)
 - [Who owns frames, queues and wake-ups](ownership-in-shared-memory.md)
+- [Packed batches, and the log in slots](packed-batches.md)
 - [The checksum of a page](page-checksum.md)
 - [Frames for writes in a pinned pool](pinned-frames.md)
 - [Pins that outlive a shrink](pins-across-resizes.md)
 - [Proving that a backup reads the server's files](proving-the-backup-source.md)
 - [The read path: a hit against its roofline](read-path.md)
+- [Refilling the pool](refill.md)
 - [The CPU cost of a RESP request](request-cost.md)
 - [The new resize at production scale](resize-at-production-scale.md)
 - [What a resize costs without pagepool](resize-floor.md)
@@ -89,6 +94,9 @@ Each file has the problem, the options that were tried with their numbers, and t
 - [The SQLite VFS: one write per commit, and locks that outlive the server](sqlite-vfs.md)
 - [Where the host witness lives](state-directory.md)
 - [Measuring in the steady state, beside a fixed floor](steady-state-benchmarks.md)
+- [The packed log and the store at production scale](store-at-scale.md)
+- [The store in shared memory, and its start](store-in-memory.md)
+- [Reading and writing back the stored map](stored-map.md)
 - [Suspected losses of 0.4.0](suspected-losses.md)
 - [The duration of ./test](test-duration.md)
 - [Transactions](transactions.md)

@@ -38,15 +38,15 @@ A longest period of 27 s gave a p99 of 8 to 16 ms in the model of a cgroup, agai
 
 ## Results
 
-`benchmarks/run T33` through the library, one run each. The light client's p99 is that of its median second; alone it is 0.3 ms for reads and 1.4 ms for writes.
+`benchmarks/run T33` through the library. The light client's p99 is that of its median second; alone it is 0.3 ms for reads and 1.4 ms for writes.
 Its slowest requests, of 0.2 to 2.3 s, come before the capacity is known. † marks a shared host with a load average of 20 to 100.
 
-| Neighbor | Read p99, ms | Write p99, ms | 1,000 pages/s in all | 0.5.0†: read p99, write p99, pages |
+| Neighbor | Read p99, ms | Write p99, ms | 1,000 pages/s in all | 0.5.0: read p99, write p99, pages |
 |---|---|---|---|---|
-| 100 random readers | 6.0 | 13 | 2.87 | 3,288; 3,221; 2.94 |
-| Four scans | 0.4 | 1.7 | 14.9 | |
-| Four writers of 128 pages | 90 | 164 | 10.2 | |
-| Four writers of 1,024 pages†, three runs | 197 to 654 | 310 to 688 | 9.9 to 10.9 | 5,704; 5,906; 11.8 |
+| 100 random readers | 6.0 | 13 | 2.87 | 3,288; 3,221; 2.94† |
+| Four scans, two runs | 0.4; 0.4 | 1.7; 1.9 | 14.9; 15.0 | 478; 524; 15.8 |
+| Four writers of 128 pages, two runs | 90; 61 | 164; 92 | 10.2; 9.4 | 82; 127; 11.3 |
+| Four writers of 1,024 pages†, three runs | 197 to 654 | 310 to 688 | 9.9 to 10.9 | 5,704; 5,906; 11.8† |
 
-The first three rows precede the last changes to the writes' controller. **Writes miss the goal.** Checkpoints take the same bandwidth in bursts that no share covers, and a write of 8 MiB is
+The first runs precede the last changes to the writes' controller. **Bulk writers miss the goal,** and with 128 pages the shares gain little for a sixth of their throughput. Checkpoints take the same bandwidth in bursts that no share covers, and a write of 8 MiB is
 most of a sample, so the capacity is known only to about 15%. Such a write also occupies this disk for 64 ms. The next attempt should use the segments, which write a bulk load once.

@@ -24,12 +24,19 @@ Seconds until 90% of the lost hit ratio is back. The load average was 45 to 155 
 | The rate alone | 7, 10, 20, 22, 24, 32 | 44 to 62 | 4 to 18 |
 | With the floor, and a depth of at least 1 | 6, 8, 25 | 48, 64, 91 | 3, 8, 9 |
 
-The target is a third of 0.5.0's time, with the clients' p99 within twice its value. **Neither is established.** A grow meets the time in two runs of three. In the third, the p99 was over 0.5 s
-before the grow, and the pacer presumably took those delays for its own. The p99 before the refill ranged from 7 to 1,900 ms, so it could not be compared; in the quietest run it went from 24 to 34 ms.
+Then three alternating runs of 6be2926 on an idle 32-vCPU VM, with the three scenarios side by side in their own cgroups:
+
+| | Grow | Grow, other hot pages | Cold start |
+|---|---|---|---|
+| Seconds, 0.5.0 | 53, 51, 45 | 49, 45, 48 | 8, 8, 8 |
+| Seconds, now | 8, 5, 7 | 62, 52, 55 | 4, 3, 4 |
+| Clients' p99 meanwhile in ms, 0.5.0 | 0.8, 1.1, 1.3 | 0.8, 1.1, 1.4 | 2,236, 2,083, 1,917 |
+| Now | 48, 32, 33 | 29, 2.2, 1.8 | 93, 45, 40 |
+
+The target is a third of 0.5.0's time, with the clients' p99 within twice its value. **A grow meets the time and misses the p99,** presumably because the rate finds the disk's limit by exceeding it.
+With other hot pages, the hit ratio returns 15 to 27% later than without a refill.
 In the model of a throttled disk in `refill_test.cc`, the refill takes over 55% of the capacity and stalls it for under 4% of the time.
 
-With other hot pages it may cost more than a little: the run of 91 s had a p99 of 1.6 s before the grow, so that needs a quiet host.
-
-A cold start misses the target. The clients' own misses fill this disk at first, and the hottest pages, which restore most of the ratio, are scattered. Its p99 was 42 to 411 ms, against 900 to 2,200 ms.
+A cold start misses the target. The clients' own misses fill this disk at first, and the hottest pages, which restore most of the ratio, are scattered.
 
 **Not done.** With segments, only consecutive pages whose records are near each other share a read; the plan should order by location there. The saved list omits what a shrink has evicted.

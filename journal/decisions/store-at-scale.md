@@ -38,4 +38,4 @@ Of the slow requests, 94% or more waited for a log write, except with uniform ra
 - **The cleaner's reads.** Misses take 140 to 250 MiB/s and the log's read-back about as much as the log writes, so we attribute 250 to 650 MiB/s to the cleaner. The log's operations queue behind them.
 - **The first fill.** A new instance wrote about 300 MiB/s beside its log, presumably the zeros that precede a segment's first use as a slot.
 
-Both follow from the device's counters alone; no run has separated them.
+Both follow from the device's counters alone; no run has separated them. The [cleaner](cleaner.md) has since skipped garbage and limited its depth, which these runs lack.
