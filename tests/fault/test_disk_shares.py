@@ -15,10 +15,9 @@ import redis
 from fault.disk_faults import restart_with_empty_pool
 from harness.cgroups import create_cgroup
 from harness.restarts import restart_in_place
-from harness.wait import wait_until
 from library.binding import Code, Handle, make_page
 
-PAGE_COUNT = 16384
+PAGE_COUNT = 32768
 PRIORITY_BACKGROUND = 1
 
 
@@ -62,10 +61,10 @@ def open_client(server, transport, volume, is_background):
             )
 
 
-def wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio):
+def check_request_ratio(server, transport, is_write, groups, limit_disk, min_ratio):
     """Each of two groups is (volume, is_background, client count), and runs a closed loop.
 
-    Returns after 2 s in which the first completed `min_ratio` times the requests of the second.
+    After a warm-up, the first must complete `min_ratio` times the requests of the second.
     """
     counts = [[0] * client_count for *_, client_count in groups]
     barrier = threading.Barrier(1 + sum(map(len, counts)), timeout=60)
@@ -80,12 +79,6 @@ def wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio):
                 functions[is_write](generator.randrange(PAGE_COUNT))
                 counts[group_index][index] += 1
 
-    def has_ratio():
-        old_counts = list(map(sum, counts))
-        time.sleep(2)
-        first, second = (sum(group) - old for group, old in zip(counts, old_counts, strict=True))
-        return first > min_ratio * second > 0
-
     with ThreadPoolExecutor(barrier.parties) as executor:
         futures = [
             executor.submit(run_client, group_index, index)
@@ -97,17 +90,21 @@ def wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio):
             restart_in_place(server)  # It keeps each priority.
             limit_disk()
             barrier.wait()
-            wait_until(has_ratio, f"a ratio of {min_ratio}")
+            time.sleep(3)
+            old_counts = list(map(sum, counts))
+            time.sleep(2)
+            first, second = (sum(new) - old for new, old in zip(counts, old_counts, strict=True))
         finally:
             is_finished.set()
         for future in futures:
             future.result()
+    assert first > min_ratio * second > 0
 
 
 @pytest.fixture
 def check_ratio(tmp_path, start_server):
     with enter_disk_cgroup(tmp_path) as set_limit:
-        server = start_server(volume="main=128MiB", workers=2, pool_size="64MiB", wal_size="512MiB")
+        server = start_server(volume="main=256MiB", workers=2, pool_size="64MiB", wal_size="2GiB")
         client = server.connect()
         client.execute_command("VOLUME.CREATE", "other", PAGE_COUNT * 8192)
         page = random.Random(1).randbytes(8192)
@@ -120,7 +117,7 @@ def check_ratio(tmp_path, start_server):
         def check(transport, is_write, groups, min_ratio):
             limit = ("write_bps", 4 << 20) if is_write else ("read_iops", 500)
             limit_disk = partial(set_limit, *limit)
-            wait_for_ratio(server, transport, is_write, groups, limit_disk, min_ratio)
+            check_request_ratio(server, transport, is_write, groups, limit_disk, min_ratio)
             set_limit(limit[0], 0)
 
         yield check
