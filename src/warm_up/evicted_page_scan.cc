@@ -19,11 +19,23 @@ bool EvictedPageScan::scan_leaves(HotPageList& list) {
         PageTable(shared_).find_record({volume.id, first_number}).entry;
     for (std::uint32_t index = 0; entries != nullptr && index < kPagesPerLeaf; ++index) {
       if (const auto usage_count = entries[index].load().get_shrink_usage_count())
-        list[*usage_count].push_back({volume.id, first_number + index});
+        add_page(list, {volume.id, first_number + index}, *usage_count);
     }
     page_number_ += kPagesPerLeaf;
   }
   return false;
+}
+
+void EvictedPageScan::add_page(HotPageList& list, PageKey key, std::uint8_t usage_count) {
+  if (remaining_count_ != 0) {
+    --remaining_count_;
+  } else {
+    std::uint8_t lowest_count = 0;
+    while (lowest_count < usage_count && list[lowest_count].empty()) ++lowest_count;
+    if (lowest_count == usage_count) return;
+    list[lowest_count].pop_back();
+  }
+  list[usage_count].push_back(key);
 }
 
 }  // namespace pagepool

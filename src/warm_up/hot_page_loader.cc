@@ -25,9 +25,18 @@ std::uint32_t HotPageLoader::get_committed_extent_count() const {
 Duration HotPageLoader::run_step() {
   reader_.process_completions();  // A repeated read can end after the refill.
   check_pool_size();
+  max_allocation_limit_ =
+      std::max(max_allocation_limit_, shared_.header->allocator.allocation_limit.load());
   const Duration delay = is_finished() ? Duration::max() : advance_refill();
   reader_.submit_reads();
   return std::min(delay, reader_.get_sleep_limit());
+}
+
+// The limit is also below the committed size while the start adds frames, but it only rises then.
+bool HotPageLoader::is_pool_draining() const {
+  const FrameIndex limit = shared_.header->allocator.allocation_limit.load();
+  return limit < max_allocation_limit_ &&
+         limit < shared_.get_config().get_frame_count(get_committed_extent_count());
 }
 
 void HotPageLoader::check_pool_size() {
@@ -38,8 +47,8 @@ void HotPageLoader::check_pool_size() {
   target_extent_count_ = std::min(target_extent_count_, extent_count);
   if (!is_finished() || extent_count == filled_count) return;
   planning_ = std::make_shared<Planning>();
-  scan_.emplace(shared_);
   frame_count_ = shared_.get_config().get_frame_count(extent_count - filled_count);
+  scan_.emplace(shared_, frame_count_);
   target_extent_count_ = extent_count;
   start_time_ = get_time();
 }
@@ -78,7 +87,8 @@ Duration HotPageLoader::advance_refill() {
   // synchronized state before this process has moved the log's tail in a later step.
   const bool may_be_copying =
       shared_.get_config().is_group_member && shared_.header->stream.synchronized_term.load() == 0;
-  if (task_.is_pending() || may_be_copying) return Duration::max();
+  // A shrink needs the remaining free frames for its moves, and may be rolled back.
+  if (task_.is_pending() || may_be_copying || is_pool_draining()) return Duration::max();
 
   if (!loader_) {
     state_.passed_page_count.store(0);

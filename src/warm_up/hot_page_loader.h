@@ -33,6 +33,7 @@ class HotPageLoader {
   };
 
   [[nodiscard]] std::uint32_t get_committed_extent_count() const;
+  [[nodiscard]] bool is_pool_draining() const;
   void check_pool_size();
   // With a `path`, the list comes from that file.
   void start_planning(std::optional<std::string> path);
@@ -43,6 +44,7 @@ class HotPageLoader {
   const SharedState& shared_;
   WarmUpState& state_;
   PageReader reader_;
+  FrameIndex max_allocation_limit_ = 0;  // That this process has seen.
 
   // The refill in progress has these stages, in this order.
   std::optional<EvictedPageScan> scan_;

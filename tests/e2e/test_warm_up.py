@@ -158,3 +158,16 @@ def test_grow_while_the_checkpointer_is_replaced_is_refilled(shrunk_server):
     wait_until(lambda: count_loaded_pages() >= GROWN_PAGE_COUNT - SMALL_POOL_FRAME_COUNT, "refill")
     wait_until(lambda: shrunk_server.get_status()["warm_up"] is None, "the end of the warm-up")
     assert count_read_misses(shrunk_server, range(GROWN_PAGE_COUNT)) == 0
+
+
+def test_grow_lists_only_the_hottest_pages_that_fit_the_added_frames(start_server):
+    server = start_server(pool_size="256MiB", volume="main=240MiB")
+    client = server.connect()
+    write_pages(client, range(30_000), write_id=2)
+    hot_pages = range(18_000, 30_000)  # More than the small pool holds, and last in the scan.
+    read_write_ids(client, hot_pages)
+    server.resize_pool("64MiB")
+    server.resize_pool("128MiB")
+    wait_for_log(server, r"warm-up loaded [1-9]")
+    assert re.findall(r"of (\d+) listed pages", server.read_log()) == [str(SMALL_POOL_FRAME_COUNT)]
+    assert count_read_misses(server, hot_pages) == 0
