@@ -183,7 +183,7 @@ std::uint64_t read_seed_variable(const char* name, std::uint64_t default_value) 
 
 TEST(ConsensusTest, KeepsItsPromisesUnderRandomFaults) {
   const std::uint64_t first_seed = read_seed_variable("CONSENSUS_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_seed_variable("CONSENSUS_SEED_COUNT", 200);
+  const std::uint64_t seed_count = read_seed_variable("CONSENSUS_SEED_COUNT", 300);
   if (seed_count == 1) set_log_descriptor(STDERR_FILENO);
   int forced_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {

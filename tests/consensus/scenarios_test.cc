@@ -48,6 +48,14 @@ class ScenarioTest : public testing::TestWithParam<std::uint64_t> {
     get_host(index).disk = disk;
     get_host(index).start_instance();
   }
+  void stop_for_restart(std::size_t index) {
+    Host& host = get_host(index);
+    host.is_restarting = true;
+    group_->write_probability = 0;
+    ASSERT_TRUE(group_->run_until([&] { return host.get_status().is_restart_acknowledged; }));
+    group_->run_for(20ms);
+    host.lose_power();
+  }
   std::string get_wait(std::size_t index) {
     return std::string(get_host(index).get_status().waiting_for.get_text());
   }
@@ -130,13 +138,23 @@ TEST_P(ScenarioTest, PromotionAndRestartNeedNoGracePeriod) {
   const std::uint64_t lock_epoch = get_host(2).load_state().record.lock_epoch;
   EXPECT_EQ(lock_epoch, 2);
 
-  get_host(2).is_restarting = true;
-  group_->write_probability = 0;
-  ASSERT_TRUE(group_->run_until([&] { return get_host(2).get_status().is_restart_acknowledged; }));
-  group_->run_for(20ms);
-  get_host(2).lose_power();
+  ASSERT_NO_FATAL_FAILURE(stop_for_restart(2));
+  group_->run_for(2s);
+  get_host(2).start_instance();
+  EXPECT_TRUE(group_->run_until([&] { return get_host(2).is_serving(); }, 100ms));
+  EXPECT_EQ(get_host(2).load_state().record.lock_epoch, lock_epoch);
+}
+
+TEST_P(ScenarioTest, RestartedPrimaryKeepsItsRoleWhileItAcceptsNoConnection) {
+  start_group();
+  get_host(2).request_promotion(/*is_forced=*/false);
+  ASSERT_TRUE(group_->run_until([&] { return get_host(2).is_serving(); }, 200ms));
+  ASSERT_TRUE(wait_until_healthy());
+  const std::uint64_t lock_epoch = get_host(2).load_state().record.lock_epoch;
+
+  ASSERT_NO_FATAL_FAILURE(stop_for_restart(2));
   group_->run_for(1s);
-  group_->is_cut[0][2] = group_->is_cut[1][2] = true;  // It accepts no connection yet.
+  group_->is_cut[0][2] = group_->is_cut[1][2] = true;
   get_host(2).start_instance();
   group_->run_for(1s);
   group_->is_cut = {};
@@ -425,7 +443,7 @@ TEST_P(ScenarioTest, WithThreeCopiesASpareReplacesADeadMember) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<std::uint64_t>(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace
 }  // namespace pagepool::consensus::model
