@@ -473,7 +473,7 @@ No random run lost an acknowledged write or served a stale page. As before, the 
 | A log failure hides an unflushed deferred write from reads, and the next primary can still apply it. Its flush has reported `OUTCOME_UNKNOWN` | Two runs | The manual now says so. Hiding it for good would need reads to stop with the log |
 
 Three kinds of report were the checker's own errors. A primary that outlives its disk repairs unreadable pages, which gives their bytes a new version.
-A cut-off primary rightly exits with 1 at a stop. And an attached process that outlived a simulated reboot kept the old pool, so the cgroup killed the memory consumer.
+A cut-off primary rightly exits with 1 at a stop; the check accepts that only while another fault blocks its commits. And an attached process that outlived a simulated reboot kept the old pool, so the cgroup killed the memory consumer.
 
 **Not covered:** SQLite, TLS, forks and threads of clients, production scale, a full disk, upgrades, more than three members, and `segments` in a group or with backups. `promote --force`, clones
 and damaged batches had only single directed runs.

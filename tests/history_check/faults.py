@@ -132,9 +132,11 @@ def crash_node(scenario, node):
 def stop_node(scenario, node):
     node.process.terminate()
     exit_code = node.process.wait(90)
-    # A primary that is cut off cannot commit its deferred writes, and must say so.
     reports_loss = "deferred writes may be lost" in node.read_log().splitlines()[-1]
-    assert exit_code == (1 if reports_loss and len(scenario.nodes) > 1 else 0), exit_code
+    assert exit_code == (1 if reports_loss else 0), f"exit code after SIGTERM is {exit_code}"
+    assert not reports_loss or scenario.are_commits_blocked(node), (
+        f"{node.name} reports lost deferred writes, but no fault blocks its commits"
+    )
     yield
     node.start()
 

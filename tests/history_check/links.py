@@ -72,6 +72,9 @@ class Network:
         finally:
             self._delays_s.update(dict.fromkeys(directions, 0.0))
 
+    def get_round_trip_delay_s(self, first, second):
+        return self._delays_s[first, second] + self._delays_s[second, first]
+
     def reset_connections(self):
         """Discards the data that is under way."""
         for connection in list(self._connections):

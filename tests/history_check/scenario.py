@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import itertools
+import os
 import random
 import re
 import time
@@ -14,11 +15,13 @@ from history_check import group_faults  # noqa: F401
 from history_check.client_processes import ClientProcess
 from history_check.cluster import Cluster, log_event
 from history_check.faults import FAULTS, Fault
+from history_check.links import ETCD
 from history_check.nodes import choose_options
 from history_check.record import Outcome, RecordWriter, load_record
 from history_check.resp_clients import AuditClient
 
 _MEMORY_LIMIT_BYTES = 1024 * MIB
+_LEASE_DURATION_S = 0.8
 _CRASH_PATTERN = re.compile(r"^.*(reason_code=signal_(4|6|7|8|11)\b|check failed).*$", re.MULTILINE)
 
 
@@ -31,12 +34,14 @@ class Scenario:
         self.nodes, self.clients = [], []
         self.cluster = None
         self.fault_counts = collections.Counter()
+        self.unavailable_nodes = set()  # The targets of the active faults with `is_minority`.
         self._directory = directory
         self._seed = seed
         self._member_count = member_count
         self._is_group = member_count > 1
         self._has_fault_disk = has_fault_disk
         self._server_options = server_options or {}
+        self._min_copy_count = int(self._server_options.get("min_copies", 2))
         self._was_in_sync = False
         self._exit_stack = contextlib.ExitStack()
 
@@ -99,8 +104,11 @@ class Scenario:
                 self.fault_counts[name] += 1
                 records.append(self._begin_fault(name, FAULTS[name], node))
                 stack.enter_context(FAULTS[name].inject(self, node))
+                if FAULTS[name].is_minority:
+                    self.unavailable_nodes.add(node)
+                    stack.callback(self.unavailable_nodes.discard, node)
                 time.sleep(self.random.uniform(0, self.random.choice([0.2, 1, 2.5])))
-            has_spare_member = len(nodes) > int(self._server_options.get("min_copies", 2))
+            has_spare_member = len(nodes) > self._min_copy_count
             if (
                 has_spare_member
                 and self._was_in_sync
@@ -116,6 +124,26 @@ class Scenario:
         for client in self.clients:
             client.restart_if_killed()
         time.sleep(self.random.uniform(0, 0.5))
+
+    def are_commits_blocked(self, node):
+        """Returns whether the active faults prevent `node` from committing as a primary."""
+        if not self._is_group:
+            return False
+
+        def is_connected(endpoint):
+            return self.cluster.network.get_round_trip_delay_s(node, endpoint) < _LEASE_DURATION_S
+
+        peers = [peer for peer in self.nodes if peer is not node]
+        running_peers = [peer for peer in peers if peer not in self.unavailable_nodes]
+        copy_count = 1 + sum(map(is_connected, running_peers))
+        if copy_count < self._min_copy_count:
+            return True
+        if running_peers and copy_count == 1:  # A peer can take over.
+            return True
+        # Without majority commits, a primary needs etcd to remove an unreachable member.
+        has_majority_commits = "majority" in os.environ.get("PAGEPOOL_TEST_FEATURES", "").split(",")
+        needs_etcd = copy_count == 1 or not has_majority_commits
+        return copy_count < len(self.nodes) and needs_etcd and not is_connected(ETCD)
 
     def wait_for_write(self):
         self.cluster.wait_for_service(self._auditor.run_step, "an acknowledged write")
