@@ -128,7 +128,6 @@ TEST(PackedBatchTest, RetaggedBatchesKeepTheirChecksums) {
   const auto get_blocks = [&](Lsn lsn) { return std::span(blocks).subspan((lsn - 100) * 4096); };
   std::vector<std::uint32_t> checksums;
   checksums.reserve(headers.size());
-  checksums.reserve(headers.size());
   for (const BatchHeader& header : headers)
     checksums.push_back(encode_batch_header(header, get_blocks(header.lsn), kPackedTag));
   const HeaderTag new_tag = get_slot_tag(kPackedTag, /*generation=*/7);
