@@ -50,3 +50,7 @@ Its slowest requests, of 0.2 to 2.3 s, come before the capacity is known. † ma
 
 The first runs precede the last changes to the writes' controller. **Bulk writers miss the goal,** and with 128 pages the shares gain little for a sixth of their throughput. Checkpoints take the same bandwidth in bursts that no share covers, and a write of 8 MiB is
 most of a sample, so the capacity is known only to about 15%. Such a write also occupies this disk for 64 ms. The next attempt should use the segments, which write a bulk load once.
+
+**Small background writes do not give way reliably.** With 16 normal and 16 background writers of single pages at 4 MiB/s, their ratio was 1.0 to 2.0 in six runs of eight. Presumably a lower rate only makes the batches smaller,
+whose headers and commit records then fill the disk, so the delay stays and passes for the disk's own. The test first failed for that reason, and we wrongly let it accept any window within 30 s. It has its fixed window again,
+as an expected failure. The batch itself should leave out background writes while the log is slow.

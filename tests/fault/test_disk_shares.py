@@ -14,11 +14,17 @@ import redis
 
 from fault.disk_faults import restart_with_empty_pool
 from harness.cgroups import create_cgroup
+from harness.open_bugs import BugAssertionError, mark_bug_assertion
 from harness.restarts import restart_in_place
 from library.binding import Code, Handle, make_page
 
 PAGE_COUNT = 32768
 PRIORITY_BACKGROUND = 1
+UNSHARED_SMALL_WRITES = pytest.mark.xfail(
+    raises=BugAssertionError,
+    strict=False,  # The shares hold in some periods.
+    reason="a limit on small writes does not shorten the log's delay, so it ends",
+)
 
 
 @contextlib.contextmanager
@@ -98,7 +104,9 @@ def check_request_ratio(server, transport, is_write, groups, limit_disk, min_rat
             is_finished.set()
         for future in futures:
             future.result()
-    assert first > min_ratio * second > 0
+    assert second > 0
+    with mark_bug_assertion():
+        assert first > min_ratio * second
 
 
 @pytest.fixture
@@ -117,14 +125,16 @@ def check_ratio(tmp_path, start_server):
         def check(transport, is_write, groups, min_ratio):
             limit = ("write_bps", 4 << 20) if is_write else ("read_iops", 500)
             limit_disk = partial(set_limit, *limit)
-            check_request_ratio(server, transport, is_write, groups, limit_disk, min_ratio)
-            set_limit(limit[0], 0)
+            try:
+                check_request_ratio(server, transport, is_write, groups, limit_disk, min_ratio)
+            finally:
+                set_limit(limit[0], 0)
 
         yield check
 
 
 @pytest.mark.parametrize("transport", ["resp", "library"])
-@pytest.mark.parametrize("is_write", [False, True])
+@pytest.mark.parametrize("is_write", [False, pytest.param(True, marks=UNSHARED_SMALL_WRITES)])
 def test_background_clients_give_way_and_do_not_starve(check_ratio, transport, is_write):
     check_ratio(transport, is_write, [("main", False, 16), ("main", True, 16)], min_ratio=3)
 
