@@ -470,7 +470,7 @@ No random run lost an acknowledged write or served a stale page. As before, the 
 | Majority: after a crash, attached handles took the member for a restored copy; a fence on a deposed primary gave `IOERR` | A run | Fixed |
 | Majority: `pagepool restart` was refused, and so was a new `--wal-dir` after a clean stop | Old reproducers | Fixed |
 | Majority: a primary's restart of 1.4 s ended in a failover, and so did one directly after a standby's | Old reproducers | Fixed |
-| A log failure hides an unflushed deferred write from reads, and the next primary can still apply it. Its flush has reported `OUTCOME_UNKNOWN` | Two runs | The manual now says so. Hiding it for good would need reads to stop with the log |
+| A log failure hides an unflushed deferred write from reads, and the next primary can still apply it. Its flush has reported `OUTCOME_UNKNOWN` | Two runs | [Fixed in a group](../bugs/log-failure-hides-deferred-write.md). A known issue without one |
 
 Three kinds of report were the checker's own errors. A primary that outlives its disk repairs unreadable pages, which gives their bytes a new version.
 A cut-off primary rightly exits with 1 at a stop; the check accepts that only while another fault blocks its commits. And an attached process that outlived a simulated reboot kept the old pool, so the cgroup killed the memory consumer.

@@ -142,7 +142,12 @@ struct GroupState {
   [[nodiscard]] bool holds_lease(std::uint64_t term) const {
     if (term == 0) return false;
     const BootTime now = get_boot_time();
-    return now < lease_deadline.load_after_copy() && serving_term.load() == term;
+    return now < lease_deadline.load_after_copy() && serving_term.load() == term &&
+           discarded_term.load() != term;
+  }
+  [[nodiscard]] bool is_serving_term_discarded() const {
+    const std::uint64_t term = serving_term.load();
+    return term != 0 && discarded_term.load() == term;
   }
 
   // 0 unless the member is a primary that has every committed batch. It is set after the term's
@@ -150,6 +155,9 @@ struct GroupState {
   alignas(64) Atomic<std::uint64_t> serving_term;
   // No other member serves before this time. Without a term, it is when the last lease ended.
   Atomic<BootTime> lease_deadline;
+  // The wal_writer stores the term before it discards deferred pages. The group can still commit
+  // those, so the term must not serve their older versions, and the replicator resigns it.
+  Atomic<std::uint64_t, Owner::kWalWriter> discarded_term;
 
   // Written by the supervisor before any other process starts.
   alignas(64) FixedString<kMaxGroupNameLength> name;

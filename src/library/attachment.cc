@@ -464,7 +464,8 @@ Status Attachment::flush_writes() {
   return copy_failure(
       ErrorCode::kOutcomeUnknown,
       "data that this handle has written or read since its last flush may be lost, "
-      "because the server stopped or could not write its log; read the pages again");
+      "because the server stopped or could not write its log; read the pages again once "
+      "pagepool_wait_for_writes has succeeded");
 }
 
 void Attachment::set_background_priority(bool is_background) {

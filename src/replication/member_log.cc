@@ -161,7 +161,8 @@ bool MemberLog::has_space() const {
 
 bool MemberLog::has_failed() const {
   return shared_.header->log.write_errno.load() != 0 || shared_.header->log.files.stops_writes() ||
-         stream_.has_abandoned_batches(stream_.mode.load());
+         stream_.has_abandoned_batches(stream_.mode.load()) ||
+         shared_.header->group.is_serving_term_discarded();
 }
 
 bool MemberLog::is_stuck(TimePoint now) const {

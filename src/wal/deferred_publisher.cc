@@ -52,6 +52,8 @@ void DeferredPublisher::add_page(const StagedPage& page, Lsn lsn) {
 
 void DeferredPublisher::discard_pages() {
   if (is_empty()) return;
+  if (shared_.get_config().is_group_member)
+    shared_.header->group.discarded_term.store(shared_.header->stream.primary_term.load());
   state_.discarded_lsn.store(get_end_lsn());
   state_.first_lsn.store(get_end_lsn());
 }

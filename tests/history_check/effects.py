@@ -27,7 +27,9 @@ class Effects:
             if request.operation == "fence" and request.outcome == Outcome.OK:
                 self._fences[request.client].append(request)
         self.confirmed_ids = self._find_confirmed_ids(requests)
-        self._disk_faults = list_faults(requests, "fails_io")
+        self._standalone_disk_faults = [
+            fault for fault in list_faults(requests, "fails_io") if not fault.details["is_group"]
+        ]
         self.applied_ids = self.confirmed_ids & self.writes.keys()
         for request in requests:
             if request.request_id in self.confirmed_ids:
@@ -37,10 +39,10 @@ class Effects:
         self._apply_sequence_prefixes()
 
     def may_be_abandoned(self, request):
-        """A log failure hides the deferred writes that are not durable, but a start or the next
-        primary can still apply them."""
+        """A known issue: without a group, a log failure hides the deferred writes that are not
+        durable, but the next start can still apply them."""
         return request.request_id not in self.confirmed_ids and has_overlap(
-            self._disk_faults, request.start_time, self._get_fence_time(request)
+            self._standalone_disk_faults, request.start_time, self._get_fence_time(request)
         )
 
     def get_deadline(self, write):

@@ -205,7 +205,7 @@ class Scenario:
         return nodes
 
     def _begin_fault(self, name, fault, node):
-        details = fault._asdict() | {"name": name, "port": node.port}
+        details = fault._asdict() | {"name": name, "port": node.port, "is_group": self._is_group}
         del details["inject"]
         return self._fault_writer.begin_request("fault", details=details)
 

@@ -29,8 +29,8 @@ def make_read(start_time, write_id, page=0, version=None, **fields):
     return make_request("read", start_time, reads=[(page, write_id, version)], **fields)
 
 
-def make_fault(start_time, duration_s=0.5, **attributes):
-    details = Fault(None, **attributes)._asdict() | {"port": 1}
+def make_fault(start_time, duration_s=0.5, is_group=False, **attributes):
+    details = Fault(None, **attributes)._asdict() | {"port": 1, "is_group": is_group}
     return make_request("fault", start_time, duration_s=duration_s, details=details)
 
 
@@ -113,6 +113,11 @@ CASES = {
         "P1",
         [make_write(1, **DEFERRED), make_fault(2, fails_io=True), make_read(3, 0), make_read(4, 1)],
         [CRASH],
+    ),
+    "deferred_write_appears_late_in_a_group": (
+        "P1",
+        [make_write(1, **DEFERRED), make_fault(2, fails_io=True), make_read(3, 0), make_read(4, 1)],
+        [make_fault(2, is_group=True, fails_io=True)],
     ),
     "flushed_read_is_lost": (
         "P1",
