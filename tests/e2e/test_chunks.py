@@ -59,9 +59,14 @@ def test_idle_process_shares_a_chunk_that_was_released_and_populated_again(start
         assert handle.read_pages(page_numbers[-1024:]).has_sequence(1)
         wait_until(lambda: len(get_chunk_ids(server)) == 1, "the chunk to disappear")
         server.resize_pool(TWO_CHUNK_BYTES)
-        handle.read_page(0)
         assert len(get_chunk_ids(server) - chunk_ids) == 1
-        assert count_mapped_chunks(server, os.getpid()) == 2
+
+        # A call skips the mapping change while another process holds the mapping lease.
+        def has_mapped_both_chunks():
+            handle.read_page(0)
+            return count_mapped_chunks(server, os.getpid()) == 2
+
+        wait_until(has_mapped_both_chunks, "the mapping of the new chunk")
 
 
 def test_added_chunk_outlives_all_server_processes(server):
